@@ -88,6 +88,21 @@ def test_a_joiner_turns_to_the_members_if_its_holder_fails(monkeypatch, fault, a
     assert joiner.life.pulls == 1 and joiner.join_s < 6
 
 
+def test_what_has_come_from_a_peer_that_dies_is_kept_if_another_has_the_rest(monkeypatch):
+    refill = Refill(monkeypatch, 0, part_bytes=(1 << 18,) * 8, transfer_s=4.0)
+    world = refill.world
+    for name in ("s0", "s1"):
+        standby = world.join(Host(name, "z"), refill.members, standby=True)
+        world.run_until(lambda each=standby: each.sidecar.donor.held, "it did not stand by")
+    joiner = world.join(Host("new", "z"), ["s0", "s1"])
+    run_briskly_until(world, lambda: joiner.pulls.rolling)
+    pull = joiner.pulls.rolling
+    run_briskly_until(world, lambda: pull._ledger.used[pull.account.source("s0")] == 1 << 17)
+    world.kill("s0")
+    refill.finish([joiner])
+    assert joiner.pulls.pulled.bytes_by_source.get("s0") == 1 << 17
+
+
 def test_a_standby_gets_its_updates_from_a_member_that_comes_to_its_region(monkeypatch):
     monkeypatch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
     refill, senders = with_a_standby(monkeypatch, regions="abbbbbbbbb"), set()

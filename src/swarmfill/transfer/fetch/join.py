@@ -40,6 +40,7 @@ _MAX_BAD_BLOCKS = 3
 _PEER_STREAMS = 24
 """To all other joiners together, though each gets one."""
 _TICK_S_PER_JOINER, _CROWDS_TICK_S = 0.0015, 0.035
+_FEW_JOINERS = 2
 _HELD_S = 0.05
 _MORE_DONORS_S = 2.0
 _REPORT_S = 0.5
@@ -419,6 +420,9 @@ class Join:
                 most = streams.stream_share(others, tuned)
             else:  # A near donor will soon say whether it has a crowd, which would swamp it.
                 most = FEW_STREAMS
+            if crowd > _FEW_JOINERS and not member.peer:
+                used = member.most_streams if member.most_streams < math.inf else FEW_STREAMS
+                member.most_streams = max(used, count)
             if useful and not line.widen(min(count, most)):
                 member.fail("its streams failed", self.now)
                 line.close()

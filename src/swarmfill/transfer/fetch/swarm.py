@@ -13,7 +13,7 @@ import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from swarmfill.bulk.flow import FAR_S
+from swarmfill.bulk.flow import FAR_S, LEAST_RATE
 from swarmfill.bulk.rendezvous import priority
 from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.planner import Planner
@@ -27,6 +27,7 @@ _PATIENCE, _PATIENCE_RTTS, _PATIENCE_S = 2, 6, 0.1
 _SLOWER, _SLOWER_S = 4, 0.25
 """A peer is passed over if it takes this many times as long as another source, and so much more."""
 _TRIES = 2
+_RATE_SPAN_S = 2.0
 _MEETING_S = 0.25
 """For so long, a joiner that has yet to hear any of its peers imports little."""
 _CROSSING_S = 0.3
@@ -151,11 +152,8 @@ class SwarmPlanner(Planner):
         if full or self._is_too_slow(peer, peer.finish_s(size), part_group, peers):
             return False
         del self._free[bisect.bisect_left(self._free, (size, part_group))]
-        draft = self._ledger.open(part_group, opener=peer.name)
-        self._from_peers[draft] = peer
+        self._assign_to_peer(peer, self._ledger.open(part_group, opener=peer.name), shards)
         self.imported.discard(part_group)
-        for shard in shards:
-            peer.assign(draft, shard)
         return True
 
     def _can_give(self, peer: Supplier, part_group: int) -> bool:
@@ -182,9 +180,35 @@ class SwarmPlanner(Planner):
                 serves = peer in peers and not peer.holds.isdisjoint(draft.missing)
                 if serves and not self._is_too_slow(peer, peer.end_s(), part_group, peers):
                     continue
+                come_bytes = self._come_bytes(draft)
+                heir = self._heir(draft, peer, peers) if come_bytes else None
+                if not heir and peer.flow.mute and self.donors.get(peer.name) is peer:
+                    # A pause is waited out for as long as it would take to get so far again.
+                    again_s = come_bytes / max(peer.flow.meter.mean(_RATE_SPAN_S), LEAST_RATE)
+                    if peer.flow.meter.silent_s < min(again_s, _RATE_SPAN_S):
+                        continue
                 self._failures[peer.name, part_group] += 1
+                if heir:
+                    self._forget(shards := sorted(draft.missing), keep=False)
+                    self._assign_to_peer(heir, draft, shards)
+                    continue
                 self._start_again(draft, "a peer is slow or gone", failed=False)
             del self._from_peers[draft]
+
+    def _heir(self, draft: Draft, failed: Supplier, peers: Sequence[Supplier]) -> Supplier | None:
+        """The quickest other peer that can send the rest of a draft, in the same version."""
+        holders = (d for d in peers if d is not failed and self._can_give(d, draft.part_group))
+        able = (each for each in holders if self._may_take(each, draft, min(draft.missing)))
+        return min(able, key=Supplier.finish_s, default=None)
+
+    def _assign_to_peer(self, peer: Supplier, draft: Draft, shards: Sequence[int]) -> None:
+        self._from_peers[draft] = peer
+        for shard in shards:
+            peer.assign(draft, shard)
+
+    def _come_bytes(self, draft: Draft) -> int:
+        left_bytes = sum(self._ledger.left[each] for each in draft.missing)
+        return self._shape.part_group_bytes[draft.part_group] - left_bytes
 
     # From the members.
 
@@ -263,10 +287,9 @@ class SwarmPlanner(Planner):
         ledger, shape = self._ledger, self._shape
         began, self._began_at = self._began_at, {}
         for part_group, draft in list(ledger.drafts.items()):
-            left_bytes = sum(ledger.left[each] for each in draft.missing)
-            if draft in self._from_peers or 2 * left_bytes < shape.part_group_bytes[part_group]:
+            if draft in self._from_peers or part_group in self._large:
                 continue
-            if part_group in self._large:
+            if 2 * self._come_bytes(draft) > shape.part_group_bytes[part_group]:
                 continue
             own, known = priority(self._name, part_group), self._overridden.get(part_group, ())
             rivals = [d for d in near if d.covers(part_group) and d.name not in known]
