@@ -144,7 +144,8 @@ class SwarmPlanner(Planner):
 
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier], holders: Counter[int]) -> bool:
         """Begins the part group with the fewest `holders`, so that it soon has more sources."""
-        options = sorted(peer.held & self._ledger.free, key=lambda n: (holders[n], -self._ranks[n]))
+        options = [n for _, n in self._free if n in peer.held]
+        options.sort(key=lambda n: (holders[n], -self._ranks[n]))
         if (part_group := next((n for n in options if self._can_give(peer, n)), None)) is None:
             return False
         size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
