@@ -170,6 +170,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=60, help="of steady training")
     parser.add_argument("--faults", nargs="+", choices=["cut", "kill", "leader", "slow"])
     parser.add_argument("--fault-s", type=float, default=10, help="from one fault to the next")
+    parser.add_argument("--after-s", type=float, default=40, help="the overlap defers a loss")
     parser.add_argument("--slow-gbps", type=float, default=0.5)
     parser.add_argument("--job", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -184,6 +185,8 @@ def main():
         for fault in options.faults or ():
             group.cause(fault)
             group.watch(fault, options.fault_s)
+        if options.faults and options.after_s:
+            group.watch("after", options.after_s)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import pytest
 from swarmfill.group import events
 from swarmfill.group.leader import voters
 from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.group.messages import StripePlan
 from swarmfill.lab.simulator.model import Host
 from swarmfill.worker.life.repairing import Repairing
 from tests.lab.simulator.staging import (
@@ -183,3 +184,24 @@ def test_a_members_first_sums_do_not_count_against_its_link():
     slow_down(world, "w6", 25)
     take_steps(world, 8)
     assert not named(world)
+
+
+def test_a_new_leader_gives_no_stripes_to_a_link_that_was_known_to_be_slower():
+    def story():
+        world = group([Host("w0"), Host("w1"), Host("w2"), Host("w3", gbps=2)], **STRIPES)
+        take_steps(world, 10)
+        world.kill("w0")
+        node = world.workers["w3"].sidecar.node
+        run_briskly_until(world, lambda: node.exchange and node.exchange.plan.leader != "w0")
+        assert node.exchange.owners == {"w1", "w2"}
+
+    assert_needs_its_rule(story, StripePlan, "rates_by_name", lambda *_: {})
+
+
+def test_a_member_that_missed_a_sum_asks_no_link_that_the_sums_fill():
+    world, _, _ = slowed("w1", 1.0, **STRIPES, period_s=1.0)
+    take_steps(world, 6)
+    context = world.workers["w2"].sidecar.node.context
+    peers = [*map(context.peer, ("w0", "w1", "w3"))]
+    assert [peer.name for peer in context.with_room(peers)] == ["w0", "w3"]
+    assert context.with_room(peers[1:2]) == peers[1:2]

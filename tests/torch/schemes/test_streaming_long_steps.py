@@ -108,6 +108,31 @@ def test_offers_are_given_while_the_step_before_is_applied(configs, monkeypatch)
         assert trainers[0].counts[:10, index].tolist() == pytest.approx(range(1, 11), rel=0.02)
 
 
+def test_a_sync_that_waits_holds_its_offer_and_no_copy_of_its_part(configs, monkeypatch):
+    monkeypatch.setattr(early, "LEAST_BYTES", 0)
+    keep_in_lockstep(monkeypatch, 0)
+    trainer, stalled, released = Trainer(dealt=False), threading.Event(), threading.Event()
+    synced, copies = trainer.replica._synced, []
+    apply, new_copy = synced.apply, synced.new_copy
+
+    def apply_late(*given):
+        if synced._offers:
+            stalled.set()
+            released.wait(PATIENCE_S)
+        return apply(*given)
+
+    synced.apply = apply_late
+    synced.new_copy = lambda *given: copies.append(new_copy(*given)) or copies[-1]
+    with trainer.replica.found(configs[0]) as worker:
+        staged = trainer.replica._sync_thread._staged
+        for _ in range(12):
+            trainer.step(worker, 0)
+            assert stalled.wait(PATIENCE_S)
+            wait_for(lambda: all(each.encoded for each in staged.values()))
+        released.set()
+    assert len(copies) == 12 and len({each.spare.data_ptr() for each in copies}) == 1
+
+
 def test_syncs_that_come_due_during_a_step_go_out_together(configs):
     trainer, released = Trainer(dealt=False), threading.Event()
     apply = trainer.replica._synced.apply
