@@ -46,6 +46,8 @@ PyObject *list_variants(PyObject *module, PyObject *unused);
 enum { PACKING_ROOM = BLOCK_BYTES + 4096 };
 /* `packed` has that room. Returns the packed size, which is less than `size`, or else 0. */
 size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed);
+typedef uint16_t PackedSize;
+_Static_assert(BLOCK_BYTES - 1 <= UINT16_MAX, "It holds any size that pack_block returns.");
 bool unpack_block(const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size);
 PyObject *pack_bytes(PyObject *module, PyObject *args);
 PyObject *unpack_bytes(PyObject *module, PyObject *args);

@@ -32,7 +32,9 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     if (PyArg_ParseTuple(args, "K(IIIK)y*y*y*", &made->serial, &sink, &shard, &version, &step, &made->data, &made->hashes, &made->theirs)) {
         made->header = (BlockHeader){htole64(step), htole32(sink), htole32(shard), htole32(version)};
         made->blocks = block_count(made->data.len);
-        if ((size_t)made->hashes.len != made->blocks * HASH_BYTES && !self->end.urgent) PyErr_SetString(PyExc_ValueError, "each block needs a hash");
+        made->packed = (size_t)made->hashes.len == made->blocks * (HASH_BYTES + sizeof(PackedSize));
+        if ((size_t)made->hashes.len != made->blocks * HASH_BYTES && !made->packed && !self->end.urgent)
+            PyErr_SetString(PyExc_ValueError, "each block needs a hash");
     }
     if (PyErr_Occurred()) {
         shipment_free(made);

@@ -18,6 +18,7 @@ typedef struct Shipment {
     BlockHeader header;
     Py_buffer data, hashes, theirs; /* The receiver's own hashes, if it may have some blocks already. */
     size_t blocks;
+    bool packed;        /* Each block lies packed at its usual place, and their sizes follow the hashes. */
     size_t next;        /* The first block that no stream has taken. Under the threads' lock. */
     atomic_int senders; /* The streams that are reading it. */
     struct Shipment *later;

@@ -1,4 +1,4 @@
-/* Hashes every block of some spans, on several threads, and may copy them as it goes. */
+/* Hashes every block of some spans, on several threads, and may copy or pack them as it goes. */
 #include "core.h"
 
 enum { BATCH_BLOCKS = 16, MAX_THREADS = 64 };
@@ -14,6 +14,7 @@ typedef struct {
     Job *jobs; /* And one more, whose first block is the end. */
     size_t count, blocks;
     uint8_t *hashes;
+    PackedSize *packed_sizes; /* NULL unless it packs. */
     atomic_size_t next;
     bool cancelled; /* Under the GIL. */
 } Scan;
@@ -21,14 +22,15 @@ typedef struct {
 static void *work(void *argument) {
     Scan *self = argument;
     const Job *job = self->jobs;
-    uint8_t scratch[BLOCK_BYTES];
+    _Alignas(64) uint8_t scratch[BLOCK_BYTES], packed[PACKING_ROOM];
     for (size_t start; (start = atomic_fetch_add(&self->next, BATCH_BLOCKS)) < self->blocks;) {
         for (size_t at = start; at < LESSER(start + BATCH_BLOCKS, self->blocks); at++) {
             while (at >= job[1].first) job++;
             size_t block = at - job->first, size = block_size(job->span.bytes, block);
             const uint8_t *data = span_read(&job->span, block, scratch);
+            size_t packed_size = self->packed_sizes ? (self->packed_sizes[at] = pack_block(data, size, packed)) : 0;
             /* The copy goes first, so that its writes overlap the slow first reading. */
-            if (job->copy.obj) copy_past_cache((uint8_t *)job->copy.buf + block * BLOCK_BYTES, data, size);
+            if (job->copy.obj) copy_past_cache((uint8_t *)job->copy.buf + block * BLOCK_BYTES, packed_size ? packed : data, packed_size ?: size);
             hash_block(data, size, self->hashes + at * HASH_BYTES);
         }
     }
@@ -54,7 +56,10 @@ static PyObject *scan_run(Scan *self, PyObject *args) {
     PyObject *lists = PyList_New(self->count);
     for (size_t at = 0; lists && at < self->count; at++) {
         const Job *job = &self->jobs[at];
-        PyObject *hashes = PyBytes_FromStringAndSize((char *)self->hashes + job->first * HASH_BYTES, (job[1].first - job->first) * HASH_BYTES);
+        size_t count = job[1].first - job->first;
+        PyObject *hashes = PyBytes_FromStringAndSize((char *)self->hashes + job->first * HASH_BYTES, count * HASH_BYTES);
+        if (hashes && self->packed_sizes)
+            PyBytes_ConcatAndDel(&hashes, PyBytes_FromStringAndSize((char *)(self->packed_sizes + job->first), count * sizeof(PackedSize)));
         if (hashes) PyList_SET_ITEM(lists, at, hashes);
         else Py_CLEAR(lists);
     }
@@ -72,7 +77,8 @@ static void add_job(Scan *self, PyObject *span, PyObject *copy) {
 
 static PyObject *scan_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *spans, *copies = NULL;
-    if (!PyArg_ParseTuple(args, "O!|O!", &PyList_Type, &spans, &PyList_Type, &copies)) return NULL;
+    int packs = 0;
+    if (!PyArg_ParseTuple(args, "O!|O!p", &PyList_Type, &spans, &PyList_Type, &copies, &packs)) return NULL;
     size_t count = PyList_GET_SIZE(spans);
     if (copies && (size_t)PyList_GET_SIZE(copies) != count) return PyErr_Format(PyExc_ValueError, "each span has one copy");
     Scan *self = (Scan *)type->tp_alloc(type, 0);
@@ -81,6 +87,7 @@ static PyObject *scan_new(PyTypeObject *type, PyObject *args, PyObject *keywords
     while (!PyErr_Occurred() && self->count < count)
         add_job(self, PyList_GET_ITEM(spans, self->count), copies ? PyList_GET_ITEM(copies, self->count) : NULL);
     if (!PyErr_Occurred() && !(self->hashes = zeroed(self->blocks + 1, HASH_BYTES))) PyErr_NoMemory();
+    if (!PyErr_Occurred() && packs && !(self->packed_sizes = zeroed(self->blocks + 1, sizeof(PackedSize)))) PyErr_NoMemory();
     if (PyErr_Occurred()) Py_CLEAR(self);
     return (PyObject *)self;
 }
@@ -92,6 +99,7 @@ static void scan_dealloc(Scan *self) {
     }
     free(self->jobs);
     free(self->hashes);
+    free(self->packed_sizes);
     Py_TYPE(self)->tp_free(self);
 }
 

@@ -76,6 +76,15 @@ static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *
     return found;
 }
 
+/* How many bytes a block takes in its shipment. The cipher would wait for each line of them, so they are fetched ahead. */
+static size_t fetch_stored(const Shipment *shipment, size_t block) {
+    PackedSize packed = 0;
+    if (shipment->packed) memcpy(&packed, (uint8_t *)shipment->hashes.buf + shipment->blocks * HASH_BYTES + block * sizeof packed, sizeof packed);
+    size_t size = block_size(shipment->data.len, block), stored = packed ? LESSER(packed, size) : size;
+    for (size_t line = 0; line < stored; line += 64) __builtin_prefetch((uint8_t *)shipment->data.buf + block * BLOCK_BYTES + line, 0, 2);
+    return stored;
+}
+
 /* Adds its size on the wire to `total_bytes`. */
 static bool write_block(Outlet *self, Stream *stream, const Shipment *shipment, size_t block, size_t *total_bytes) {
     const uint8_t *content = (uint8_t *)shipment->data.buf + block * BLOCK_BYTES;
@@ -85,12 +94,12 @@ static bool write_block(Outlet *self, Stream *stream, const Shipment *shipment, 
     if (!self->end.urgent) memcpy(frame.header.hash, (uint8_t *)shipment->hashes.buf + at, HASH_BYTES);
     bool same = at + HASH_BYTES <= (size_t)shipment->theirs.len &&
                 !memcmp(frame.header.hash, (uint8_t *)shipment->theirs.buf + at, HASH_BYTES);
-    bool packs = !same && !self->end.urgent && frame.header.sink != FILLER_SINK;
+    bool packs = !same && !shipment->packed && !self->end.urgent && frame.header.sink != FILLER_SINK;
     size_t packed = packs ? pack_block(content, size, frame.packed) : 0;
-    size_t wire_bytes = same ? 0 : packed ?: size;
+    size_t wire_bytes = same ? 0 : packed ?: fetch_stored(shipment, block);
     frame.header.block = htole32(block), frame.header.bytes = htole32(size), frame.header.wire_bytes = htole32(wire_bytes);
     *total_bytes += wire_bytes;
-    return stream_write(stream, &frame, sizeof frame.header + packed) && (same || packed || stream_write(stream, content, size));
+    return stream_write(stream, &frame, sizeof frame.header + packed) && (same || packed || stream_write(stream, content, wire_bytes));
 }
 
 static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, double rate) {

@@ -127,9 +127,15 @@ _Span: TypeAlias = tuple[Memory, int, int]
 
 @final
 class Scan:
-    """Hashes every block of the spans, and copies each span into its buffer if those are given."""
+    """Hashes every block of the spans, and copies each span into its buffer if those are given.
 
-    def __init__(self, spans: list[_Span], copies: list[memoryview] = ..., /) -> None: ...
+    If it `packs`, each block is packed at its usual place in the copy. A span's hashes are then
+    followed by two bytes for each block: its packed size, or 0 if it was left as it is.
+    """
+
+    def __init__(
+        self, spans: list[_Span], copies: list[memoryview] = ..., packs: bool = False, /
+    ) -> None: ...
     def run(self, threads: int, /) -> list[bytes] | None:
         """Call it once. Each span's hashes end to end, or None if it was cancelled."""
 
@@ -223,7 +229,8 @@ class Outlet(_End):
     ) -> None:
         """Queues one shard, labelled with its sink, number, version and step.
 
-        Of a block whose hash is the same in `theirs`, only the header is sent.
+        Of a block whose hash is the same in `theirs`, only the header is sent. The `data` and its
+        `hashes` may be those of a `Scan` that packs.
         """
 
     def steer(self, allowed_bytes: int, width: int, rate: float, /) -> None:

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 
+import numpy as np
 import pytest
 
 from swarmfill import _native
@@ -330,3 +331,21 @@ def test_an_inlet_tells_while_bytes_lie_unread_in_a_socket():
         target = expect(inlet, len(second), number=2)
         wait_until(target.is_full)
         assert not counters(inlet).unread_s
+
+
+def test_a_shard_that_was_packed_as_it_was_copied_sends_the_same_bytes(ends):
+    outlet, inlet = ends
+    floats = np.random.default_rng(0).standard_normal(100_001, np.float32).tobytes()
+    content = floats + CONTENT + bytes(3 * BLOCK_BYTES) + floats
+    slot = memoryview(bytearray(len(content)))
+    (hashes,) = _native.Scan([(_native.Memory([content]), 0, len(content))], [slot], True).run(2)
+    assert hashes.startswith(hashes_of(content))
+    target = expect(inlet, len(content), len(content))
+    theirs = hashes_of(bytes(len(content)))  # So the blocks of zeros are not sent.
+    ship(outlet, content, theirs=theirs)
+    wait_until(lambda: not target.left[0])
+    usual_bytes = counters(inlet).wire_bytes
+    outlet.ship(1, (SINK, 1, VERSION, STEP), slot, hashes, theirs)
+    wait_until(target.is_full)
+    same = target.content == 2 * content
+    assert same and counters(inlet).wire_bytes == 2 * usual_bytes

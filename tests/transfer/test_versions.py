@@ -7,7 +7,7 @@ import threading
 import numpy as np
 import pytest
 
-from swarmfill.bulk.blocks import BLOCK_BYTES
+from swarmfill.bulk.blocks import BLOCK_BYTES, HASH_BYTES, block_count
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import StateReader
 from swarmfill.transfer.division import COMMON, Shape, divided
@@ -104,6 +104,14 @@ def test_a_step_waits_for_the_copy_of_the_part_that_it_writes(bench, steps_befor
     bench.free.set()
     trainer.join()
     assert was_free == [True] and bench.copied_at() == 2
+
+
+@pytest.mark.parametrize(("part_group", "packed"), [(1, True), (3, False)])
+def test_a_part_is_packed_into_the_pool_unless_the_last_update_wrote_it(bench, part_group, packed):
+    bench.store = lambda: bench._store
+    bench.order(part_group, 5)
+    ((_, _, size, hashes),) = bench.hear(ipc.Copied).shards
+    assert (len(hashes) > block_count(size) * HASH_BYTES) == packed
 
 
 def test_other_parts_are_copied_during_apply(bench):

@@ -11,7 +11,7 @@ import xxhash
 
 from swarmfill import _native
 
-BLOCK_BYTES = _native.BLOCK_BYTES
+BLOCK_BYTES, HASH_BYTES = _native.BLOCK_BYTES, _native.HASH_BYTES
 LANDED = b"\xff" * 16
 """In place of a receiver's hash of a block: it has come already, so not even a header is sent."""
 

@@ -29,8 +29,15 @@ class HostStore:
         return self._memories[id(places)][1]
 
     def scan(self, ranges: Sequence[Range], copies: Sequence[memoryview] | None = None) -> Scan:
-        spans = [(self._joined(places), start, size) for places, start, size in ranges]
+        spans = self._spans(ranges)
         return _native.Scan(spans) if copies is None else _native.Scan(spans, list(copies))
+
+    def packing_scan(self, ranges: Sequence[Range], copies: Sequence[memoryview]) -> Scan:
+        """Its copies, and what it returns for each, are fit only for `Outlet.ship`."""
+        return _native.Scan(self._spans(ranges), list(copies), True)
+
+    def _spans(self, ranges: Sequence[Range]) -> list[Span]:
+        return [(self._joined(places), start, size) for places, start, size in ranges]
 
     def write(self, ranges: Sequence[Range], contents: Sequence[memoryview]) -> None:
         spans, targets = list[Span](), list[memoryview]()

@@ -133,7 +133,10 @@ class Resized(Message, frozen=True):
 
 
 class Copied(Message, frozen=True):
-    """For each shard: the serial of its read, its number, its size and its blocks' hashes."""
+    """For each shard: the serial of its read, its number, its size and its blocks' hashes.
+
+    If the blocks were packed, their sizes follow the hashes.
+    """
 
     step: int
     """The version of their part groups."""

@@ -22,7 +22,7 @@ from swarmfill.state.store import Range, Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
 from swarmfill.transfer.serve import ipc, pool, shared
 from swarmfill.transfer.serve.snapshot import Snapshot
-from swarmfill.transfer.store import store_of
+from swarmfill.transfer.store import HostStore, store_of
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 _COPY_THREADS = max(4, blocks.cores() // 4)
@@ -211,11 +211,12 @@ class StepReader:
         most = blocks.thread_count(sum(size for *_, size in spans))
 
         def read() -> list[bytes] | None:
-            store, threads = self.store, most if self._ending else min(most, _COPY_THREADS)
+            copier = self._copier(copy for copy, _ in places)
+            threads = most if self._ending else min(most, _COPY_THREADS)
             with self.reading:
                 saved = list(map(self._read_saved, places, slots))
                 live = [at for at, each in enumerate(saved) if each is None]
-                scan = store.scan([spans[at] for at in live], [slots[at] for at in live])
+                scan = copier([spans[at] for at in live], [slots[at] for at in live])
                 with self._scanning(scan, first, yields):
                     if (scanned := scan.run(threads)) is None:
                         return None
@@ -227,13 +228,26 @@ class StepReader:
             return []
         by_version: dict[int, list[tuple[int, int, int, bytes]]] = {}
         for (copy, at), span, own in zip(places, spans, hashes, strict=True):
-            self._require_sealed(copy, span, own)
+            self._require_sealed(copy, span, own[: blocks.block_count(span[2]) * blocks.HASH_BYTES])
             version = self._versions.of(copy.layout, copy.part_group, self.step)
             by_version.setdefault(version, []).append((copy.serial, copy.shards[at], span[2], own))
         for version, shards in by_version.items():
             for batch in ipc.batches(shards, (len(each[-1]) for each in shards)):
                 self._send(ipc.Copied(version, batch))
         return list(reads if yields else failed)
+
+    def _copier(
+        self, copies: Iterable[ipc.Copy]
+    ) -> Callable[[Sequence[Range], Sequence[memoryview]], Scan]:
+        """Shards are packed on their way into the pool if the last update left them alone.
+
+        That saves memory bandwidth, and serves every joiner. But it takes twice as long as a copy,
+        so shards that the next update is likely to wait for are left to the streams to pack.
+        """
+        store = self.store
+        versions = (self._versions.of(each.layout, each.part_group, self.step) for each in copies)
+        unhurried = not self._ending and all(version < self.step for version in versions)
+        return store.packing_scan if unhurried and isinstance(store, HostStore) else store.scan
 
     def answer(self, read: ipc.Read) -> None:
         whole = self.layout.whole
