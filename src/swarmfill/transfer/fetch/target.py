@@ -77,6 +77,7 @@ class StateTarget:
         self._parts = parts_of(state)
         self._arrivals = arrivals_of(state)
         self._last_read: tuple[Outline, Description] | None = None
+        self._guessed: tuple[Tensor, ...] = ()
         self._rolls = False
         self._direct: set[int] = set()
         """The part groups that the streams of a pull in parts write where they lie."""
@@ -86,7 +87,7 @@ class StateTarget:
 
     def guess(self, whole: bool) -> Shape | None:
         prepare = getattr(self._state, "prepare", None)
-        tensors = prepare() if prepare else None
+        self._guessed = tensors = tuple((prepare() if prepare else None) or ())
         division = divided(tensors, None if whole else self._parts) if tensors else None
         return division.shape if division and not division.obstacle else None
 
@@ -235,7 +236,8 @@ class StateTarget:
     def _read(self, outline: Outline) -> Description:
         if not (self._last_read and self._last_read[0] is outline):
             try:
-                self._last_read = outline, wire.unpack_description(outline.description)
+                description = wire.unpack_description(outline.description, self._guessed)
+                self._last_read = outline, description
             except ProtocolError as error:
                 raise Restart(str(error), frozenset([outline.describer])) from None
         return self._last_read[1]
