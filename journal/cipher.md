@@ -48,4 +48,4 @@ The fuzzer's donor uses the system's library, so a static build is tested agains
 With both ends on 8 cores, one run of an earlier version reached 11.9 GB/s. We could not repeat that: on a later
 day, versions before and after the work on crowds gave 7.8 to 8.9 on an idle machine. In a profile of the streams of
 a 24 GB join, copies in user space took 3.7 core-seconds, sealing and opening 3.1, hashes 2.7, and the kernel's copies 1.9.
-OpenSSL's record layer makes two of those copies, which only kernel TLS would avoid.
+OpenSSL's record layer made two of those copies, until the streams [framed their own records](cost-of-a-byte.md#framing-the-records-ourselves).

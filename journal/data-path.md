@@ -39,7 +39,7 @@ alternated runs. The machine was shared, so compare within a row.
 
 - **Read-ahead.** OpenSSL's moves the rest of its buffer to the front for each record, so a large
   buffer made things worse. `transport.c` buffers in its place. OpenSSL still copies each record once
-  at each end. Only a record layer of our own could avoid that, and we write none.
+  at each end. Only a record layer of our own could avoid that, which [came later](cost-of-a-byte.md#framing-the-records-ourselves).
 - **BBR** paces with a timer for each packet, which in a virtual machine cost 0.2 core-seconds for each
   GB. A stream with a round trip under 0.2 ms and over 4 Gbps now gets a small window and Reno, and
   goes back if its round trip passes 8 ms. Every other stream keeps BBR. On a Zen 3 the two changes

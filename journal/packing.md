@@ -47,7 +47,7 @@ with its dependency and the three rules. States of int8, of scattered zeros or o
 
 | idea | numbers |
 | --- | --- |
-| Packing on the way into the donor's pool, so that less is written and read again | In a loop with just those passes, 0.14 to 0.25 core-seconds for a GB, against 0.14 to 0.21 for packing on the streams. The trainer's share, for which a step may wait, nearly doubled. It would pay only for several joiners of one version. |
+| Packing on the way into the donor's pool, so that less is written and read again | In a loop with just those passes, 0.14 to 0.25 core-seconds for a GB, against 0.14 to 0.21 for packing on the streams. The trainer's share, for which a step may wait, nearly doubled. It [does pay](cost-of-a-byte.md#changes) once many threads fill the memory bus. |
 | Sending the hashes that the donor already has | A copy took 0.06 to 0.09 core-seconds for a GB with the hash and without, since it waits for memory. That hash is also what finds a bit that flipped at rest. |
 | Six other ways to find the bases and write the patches, which take half of the packer's time | All ran at 10 to 13 GB/s with AVX-512, and 9 to 11 with AVX2. The one that stayed needs no instruction of any one processor, and took the portable build from about 6 to 8. |
 

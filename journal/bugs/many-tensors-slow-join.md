@@ -1,4 +1,4 @@
-# A join of 200,000 small arrays takes over 2 s
+# A join of 200,000 small arrays takes about 2 s
 
 Subject: Views. Rank 4. Open.
 
@@ -7,6 +7,6 @@ Subject: Views. Rank 4. Open.
 **Cause.** Each array costs some Python in every walk and description, on both ends. Half of the
 joiner's time goes to its first walk of the tree.
 
-**Measured.** Over loopback the join took 1.92 s in two runs on idle cores, and 2.4 s on busy ones.
+**Tried.** [Four changes](../cost-of-a-byte.md#very-many-arrays) took it from 2.4 to 2.7 s to 1.9 s on an idle Zen 3 (`benchmarks/join/layouts.py`). On busy or slower cores it can still take over 2 s.
 
 **Test.** `tests/known/test_views.py::test_small_arrays_are_pulled_at_a_pace_of_200_000_in_2_s`

@@ -1,15 +1,12 @@
-# Arrays in Fortran order make a join slow
+# Arrays in Fortran order made a join slow
 
-Subject: Views. Rank 4. Open.
+Subject: Views. Rank 4. Fixed.
 
-**Found by** an independent test, by a model, with [the stall of donors](transposed-arrays-stall-donors.md).
+**Found by** an independent test, by a model, with [the stall of donors](transposed-arrays-stall-donors.md). Joins of 300 MB took about 5 s.
 
-**Cause.** Donors transpose what they send and hash, on one thread. The joiner does so too, and
-then transposes it back.
+**Cause.** Donors transposed what they sent and hashed into copies, on one thread. The joiner did so too, and then transposed it back.
 
-**Tried.** Copying in slabs took joins of 300 MB from 4.7 and 4.9 s to 2.8 and 2.9 s, on four cores
-of a busy machine. Transposing in strips of 16 columns then took the joiner's processor time from
-2.4 s to about 1. Such a join now takes 0.7 s on 32 idle cores over loopback, which is still several
-times as long as for arrays in C order.
+**Fix.** The native scan [follows the strides](../cost-of-a-byte.md#arrays-that-are-not-in-c-order), on several threads. Such a join now takes 0.3 s on 32 idle cores.
+A hash of a transposed array still takes several times the processor time of one in C order, since it has to reorder the bytes.
 
-**Test.** `tests/known/test_views.py::test_a_transposed_state_is_hashed_about_as_fast_as_any_other`
+**Test.** `tests/state/test_transposed.py::test_a_hash_of_transposed_arrays_copies_none_of_them`. `benchmarks/join/layouts.py` times the join.

@@ -8,12 +8,13 @@ for 2.1 to 2.4 s. In C order they took 0.4 s.
 **Cause.** Every read and every spot transposed whole arrays on one thread, and could not give way
 to a step.
 
-**Fix.** A numpy array that is not in C order is copied in slabs of 256 KiB, inside the scan that
+**Fix.** The native scan reads such an array [where it lies](../cost-of-a-byte.md#arrays-that-are-not-in-c-order), and can be cancelled like any other.
+
+**The first fix.** A numpy array that was not in C order was copied in slabs of 256 KiB, inside the scan that
 needs them. A spot copies only the slabs that it touches, and a scan can be cancelled between two.
 On four cores of a busy machine, once each, the longest pause fell from 1.58 s to 0.50 s.
 
-**What is left.** [Such a join is still slow](transposed-arrays-slow-a-join.md). A slab is at least
-one row, so an array of a few huge rows gains little. PyTorch's tensors are still copied whole.
+**What is left.** PyTorch's tensors are still copied whole.
 
 **Option that lost.** Sending the arrays in their own order changes every hash and checkpoint.
 
