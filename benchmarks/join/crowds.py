@@ -2,7 +2,7 @@
 
     python benchmarks/join/crowds.py scenarios/lost-region.json
     python benchmarks/join/crowds.py scenarios/lost-region.json --joiners 40 --fail
-    python benchmarks/join/crowds.py scenarios/burst.json --streaming
+    python benchmarks/join/crowds.py scenarios/pile-up.json --rate-scale 0.1
 
 The crowd is all of the scenario's joins, and the run ends soon after the last. *Imports* are the
 bytes of state that the joiners took from members, with all that was wasted, over the state's size.

@@ -18,7 +18,7 @@ Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""
 NO_BALLOT = (0, "")
 MAX_LISTED = 512
-MAX_NAMED_LEARNERS = 64
+MAX_NAMED_LEARNERS = 256
 """How far past its last whole record a learner is told of others."""
 MAX_CLOGGED = 32
 MAX_DIGESTS = 4

@@ -78,6 +78,18 @@ def test_a_joiner_beside_a_holder_takes_nothing_from_other_machines(
     assert refill.crossings == 0
 
 
+def test_a_joiner_finds_its_own_holder_among_more_than_it_dials(monkeypatch):
+    monkeypatch.setattr("swarmfill.transfer.serve.server._PEERS", 3)
+    monkeypatch.setattr("swarmfill.transfer.fetch.rolling.MAX_PEERS", 1)
+    refill = Refill(monkeypatch, 0)
+    for machine in "abcdm":
+        holder = refill.world.join(Host(f"{machine}:1", "a"), refill.members, standby=True)
+        refill.world.run_until(lambda each=holder: each.sidecar.donor.held, "it did not stand by")
+    refill.world.timeline.run(2)
+    refill.finish([joiner := refill.world.join(Host("m:2", "a"), refill.members)])
+    assert joiner.pulls.pulled.bytes_by_source["m:1"] > 0.99 * refill.world.job.state_bytes
+
+
 @pytest.mark.parametrize("after_s", [0.0, 0.6])
 @pytest.mark.parametrize("fault", ["dies", "is paused", "hangs"])
 def test_a_joiner_turns_to_the_members_if_its_holder_fails(monkeypatch, fault, after_s):

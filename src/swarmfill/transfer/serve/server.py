@@ -336,7 +336,7 @@ class ShardServer:
         return sum(bool(each.outlet) for each in self.sessions) + self.arriving
 
     def _shared_news(self, pool: Pool) -> _SharedNews:
-        learners = () if pool.made.obstacle else self._membership.learners()
+        learners = () if pool.made.obstacle else self._membership.learners()[:_PEERS]
         joiners = self._joiners if (crowd := self._crowd()) - self.arriving > 1 else ()
         peers = tuple(dict.fromkeys((*joiners, *learners)))
         return _SharedNews(self._membership.others(), peers, max(1, crowd))
