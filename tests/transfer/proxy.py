@@ -16,7 +16,7 @@ class Proxy:
     """
 
     def __init__(self, target, spoil=lambda data: data, rate=None, swallowed=0):
-        self._rate, self._link, self._swallowed = rate, threading.Lock(), swallowed
+        self.rate, self._link, self._swallowed = rate, threading.Lock(), swallowed
         self._target, self._spoil, self._spoiled = addresses.parse(target), spoil, itertools.count()
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -45,9 +45,9 @@ class Proxy:
                     data = self._spoil(data) if next(self._spoiled) < 2 else data
                 if data is None:
                     break
-                if self._rate and len(data) > 4096:
+                if self.rate and len(data) > 4096:
                     with self._link:
-                        time.sleep(len(data) / self._rate)
+                        time.sleep(len(data) / self.rate)
                 sink.sendall(data)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)

@@ -103,9 +103,16 @@ def separability_is_a_false_claim():
 
 
 def apply_is_wrong_for_one_part():
+    """First it is the smallest part, which tends to land last, and then another for each joiner."""
+    never = 10**6 * (len(PARTS) + 1)
+    misbuilt_workers_join(differs_at=never + 1 + PARTS.index(min(PARTS)))
+    misbuilt_workers_join()
+
+
+def misbuilt_workers_join(differs_at=None):
     world = rolling_group("aa")
     world.fault("the joiners", "have a wrong apply")
-    hosts = (Host(f"w{n}", defect="apply") for n in range(2, 12))
+    hosts = (Host(f"w{n}", defect="apply", differs_at=differs_at) for n in range(2, 12))
     joiners = [world.join(next(hosts), ["w0", "w1"]) for _ in range(2)]
     for tick in range(170):
         if tick % 20 == 19:  # A crowd's last parts land together, so others come one by one.
