@@ -21,8 +21,10 @@ try:
 except queue.Empty:
     print("timed out")
 signal.signal(signal.SIGALRM, lambda *_: inbox.put("put by a handler"))
-signal.setitimer(signal.ITIMER_REAL, 0.1)
+# It repeats, since an alarm that goes to another thread does not wake this one.
+signal.setitimer(signal.ITIMER_REAL, 0.1, 1)
 print(inbox.get())
+signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 

@@ -196,21 +196,24 @@ def test_a_standby_is_promoted_and_weights_are_unfrozen_on_the_way(configs):
 
     founder, spare = make(0), make(1)
 
+    def is_last(commit):
+        return commit.step >= 12 and "w1" in commit.contributors
+
     def follow(standby):
         with standby.wait() as worker:
-            while worker.step < 12:
-                step(spare[0], worker)
+            while not is_last(step(spare[0], worker)):
+                pass
 
     with founder[2].found(configs[0]) as worker:
         for _ in range(3):
             step(founder[0], worker)
         with spare[2].standby(configs[1]) as standby, ThreadPoolExecutor(1) as pool:
             following = pool.submit(follow, standby)
-            while worker.step < 12:
-                if step(founder[0], worker).step == 8:
+            while not (is_last(commit := step(founder[0], worker)) or following.done()):
+                if commit.step == 8:
                     standby.promote()
             following.result()
-    assert spare[1].state[spare[0].frozen.weight]["step"] == 6
+    assert spare[1].state[spare[0].frozen.weight]["step"] == commit.step - 6
     assert replicated(spare[2].state) == replicated(founder[2].state)
 
 

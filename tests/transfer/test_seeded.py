@@ -22,7 +22,7 @@ def pulled(folder, *means):
     return found["mean"]
 
 
-def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path, monkeypatch):
+def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path, monkeypatch, unhurried):
     def ruined_one_first(self, member, may=join.Join._may_describe):
         asked = any(each.name == "a" for each in self._describers)
         return (member.name == "a" or (asked and bool(looks))) and may(self, member)
