@@ -113,7 +113,14 @@ def test_a_notice_ends_a_repair_once(group, tmp_path, noticed, parted, moment): 
         receive, usual = engine.sidecar.receive, getattr(engine, moment)
         behind = [[events.Behind("it was paused", engine.life.run, ())]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
-        setattr(engine, moment, lambda *a: (signal.raise_signal(signal.SIGTERM), usual(*a))[1])
+
+        def with_a_notice(*arguments):
+            if parted and not noticed.is_set():
+                group.pass_steps(2)  # A repair that needs no update ends without waiting at all.
+            signal.raise_signal(signal.SIGTERM)
+            return usual(*arguments)
+
+        setattr(engine, moment, with_a_notice)
         assert worker.commit(np.ones(4)).used is None
         assert noticed.is_set() and (worker.step, trainer.digest()) == before
         assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
