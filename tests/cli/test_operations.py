@@ -28,6 +28,7 @@ from swarmfill.transfer import Puller
 from tests.cli.site import ROOT, eventually
 from tests.ops.statuses import report_of, status_of
 from tests.ports import free_port
+from tests.transfer.conftest import unhurried as unhurried
 
 MANUAL = (ROOT / "docs/operations.md").read_text()
 MONITORING = (ROOT / "docs/monitoring.md").read_text()
@@ -255,9 +256,9 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
     assert step_in(file) == restored["step"]
 
 
-@pytest.mark.usefixtures("wide_margin")
+@pytest.mark.usefixtures("unhurried")
 def test_a_standby_that_outlives_every_member_is_saved_and_recovered_from(site, monkeypatch):
-    monkeypatch.setattr("swarmfill.transfer.fetch.vote.VOTE_WAIT_S", 5.0)  # For the third witness.
+    monkeypatch.setattr("swarmfill.transfer.fetch.steps.MARGIN_S", 1.0)  # For the third witness.
     site.issue(*"abc", "spare")
     site.start("a")
     site.start("b", "c", via="a")
