@@ -81,7 +81,8 @@ def test_nor_does_the_joiners_first_offer(configs, hashed):
 
 
 def flip(trainer):
-    trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x2000  # A low bit may be rounded away.
+    """While the momentum is zero, the next sync would round any lower bit away."""
+    trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x4000
 
 
 def flip_while_idle(trainer):
