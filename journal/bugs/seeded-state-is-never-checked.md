@@ -8,6 +8,8 @@ can be compared. The PyTorch adapter and `pull` noticed values that are not fini
 **Mended.** If an array of a tree's seeded state has a NaN, the joiner asks a second member, and takes that one's if it has none. If it has one too, or is over a second in coming,
 the first stands, since the NaN may be the program's. A standby likewise ignores a member's that has gained one. Infinity is left alone, as a best loss so far begins with it. It costs a tree with seeded state one more decoding of its description.
 
+At first a whole pull did not wait for a second member whose first answer was still on its way, so a few milliseconds decided whether the joiner took the NaN. It now waits for that one too.
+
 **No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
 
 **Why it is a limit.** Plain DDP hands out rank 0's buffers unchecked, too.

@@ -9,6 +9,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, pull
 from swarmfill.transfer.fetch import join
+from swarmfill.transfer.fetch.roster import Roster
 
 
 def pulled(folder, *means):
@@ -22,7 +23,24 @@ def pulled(folder, *means):
     return found["mean"]
 
 
-def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path, monkeypatch, unhurried):
+def hear_b_only_once_a_second_outline_is_wanted(monkeypatch, looks):
+    def ask(self, ask=join.Join._ask_description):
+        wanted.extend(() if self._outline else looks)
+        ask(self)
+
+    def receive(self, member, now, receive=Roster._receive):
+        if member.name == "a" or wanted:
+            receive(self, member, now)
+
+    wanted = []
+    monkeypatch.setattr(join.Join, "_ask_description", ask)
+    monkeypatch.setattr(Roster, "_receive", receive)
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(
+    tmp_path, monkeypatch, request, late
+):
     def ruined_one_first(self, member, may=join.Join._may_describe):
         asked = any(each.name == "a" for each in self._describers)
         return (member.name == "a" or (asked and bool(looks))) and may(self, member)
@@ -32,6 +50,10 @@ def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path, monkey
         return has_nan(self, read)
 
     looks = []
+    if late:
+        hear_b_only_once_a_second_outline_is_wanted(monkeypatch, looks)
+    else:
+        request.getfixturevalue("unhurried")
     monkeypatch.setattr(join.Join, "_may_describe", ruined_one_first)
     monkeypatch.setattr(Tree, "has_seeded_nan", noted)
     monkeypatch.setattr(join, "NEIGHBOR_WAIT_S", 60.0)

@@ -258,7 +258,9 @@ class Join:
 
         def is_expected(member: Member) -> bool:
             left = self._describers.get(member) == -math.inf or member.name == outline.describer
-            return member.promising and not left and self._may_describe(member)
+            # Until it has answered, nothing shows whether it may describe.
+            may = not member.opened or self._may_describe(member)
+            return member.promising and may and not left
 
         while not (other := self._outline) and self.now - began < NEIGHBOR_WAIT_S:
             if not any(map(is_expected, self.roster.members.values())):
