@@ -5,6 +5,7 @@ from collections import defaultdict
 
 import pytest
 
+from swarmfill.bulk.rendezvous import priority
 from swarmfill.group import events
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Send
@@ -32,6 +33,10 @@ class Crowd(Group):
     def play(self, seconds):
         """Gives how often each byte of the updates has crossed meanwhile."""
         step, self.crossed_bytes = self.view.step, 0
+        self.advance(seconds)
+        return self.crossed_bytes / (self.view.step - step) / self.update_bytes
+
+    def advance(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             self.run(TICK_S)
             for send in self.uplink.arrivals():
@@ -39,7 +44,6 @@ class Crowd(Group):
                 super()._deliver(self.senders.pop(id(send)), send)
             for name in self.learners:
                 self._poll_learner(name)
-        return self.crossed_bytes / (self.view.step - step) / self.update_bytes
 
     def require_all_right(self):
         for name in self.learners:
@@ -116,3 +120,17 @@ def test_learners_are_not_refused_for_the_time_that_they_wait_for_each_other():
     crowd.uplink.bytes_per_s = 4 * crowd.needed
     assert crowd.play(4) < 2.4  # The backlog is as much again, and it too crosses only once.
     crowd.require_all_right()
+
+
+def test_a_peer_that_answers_pings_but_passes_on_too_slowly_does_not_set_the_pace():
+    """It gives one update's pieces in the time of three."""
+    crowd = Crowd(9, 1_300_000)
+    owners = [max(crowd.learners, key=lambda name: priority(name, n)) for n in range(10)]
+    slow, began = min(owners, key=owners.count), (crowd.now, crowd.view.index)
+    held = []
+    crowd.carried = lambda name, send: held.append(send) if name == slow and send.payload else send
+    for _ in range(60):
+        crowd.advance(0.1)
+        while held and held[0].envelope.body.index - began[1] <= (crowd.now - began[0]) / 1.2:
+            Group._deliver(crowd, slow, held.pop(0))
+    assert all(crowd.view.step - crowd.got[name][-1][0] <= 4 for name in crowd.learners)

@@ -32,8 +32,8 @@ _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
 _SHARED_RACE_S = 0.3
 _PING_S, _SILENCE_S = 0.2, 0.5
-_PEER_WAIT_S = 2.0
-"""How long a peer may take for its first answer, or for a piece when most others have come."""
+_PEER_WAIT_S, _STRAGGLER_S = 2.0, 1.0
+"""How long a peer may take for its first answer, and for a piece when most others have come."""
 _HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
 
@@ -56,6 +56,8 @@ class _Download:
     """By the start of each piece: the peer that is to send it, and since when."""
     pinged_at: float = 0.0
     oldest_since: float = math.inf
+    most_at: float = math.inf
+    """When three quarters of it had come."""
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
     suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
@@ -273,6 +275,8 @@ class Fetcher:
         download.slice_at(start)[:] = payload
         download.senders.add(sender)
         download.landed.add(start)
+        if 4 * len(download.landed) * download.slice_bytes >= 3 * download.size:
+            download.most_at = min(download.most_at, self._context.clock.now)
         self.received_bytes += len(payload)
 
     # Sharing with the learners nearby.
@@ -310,9 +314,6 @@ class Fetcher:
         """
         now, index = self._context.clock.now, download.record.index
         download.oldest_since = min(download.oldest_since, now)
-        is_idle = not any(each.orders for each in self._suppliers.values())
-        has_most = 4 * len(download.landed) * download.slice_bytes >= 3 * download.size
-        patience_s = _PEER_WAIT_S if is_idle and has_most else _HOLD_S
         overdue = {n: each for n, each in download.asked.items() if now - each[1] > _PING_S}
         if overdue and now - download.pinged_at > _PING_S:
             download.pinged_at = now
@@ -326,7 +327,8 @@ class Fetcher:
             silence_s = _SILENCE_S if address in self._answered else _PEER_WAIT_S
             silence_s += self._context.clock.allowance_s
             is_silent = now - self._pinged_at.get(address, now) > silence_s
-            if is_silent or now - max(asked_at, download.oldest_since) > patience_s:
+            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S
+            if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
                 self.sharers.was_late(address)
 
