@@ -147,7 +147,9 @@ def time_transfer(site: Site, options: argparse.Namespace, folder: Path) -> Json
         if not options.cold:
             spare_bytes = group.needed_bytes * (len(members) + 1) // 10
             rate = stack.enter_context(memory.held(group.needed_bytes + spare_bytes))
-            result["first_touch_gb_per_s"] = rate / 1e9
+            # The founders would otherwise touch theirs on one thread each, which can take a minute.
+            with memory.held(group.needed_bytes * len(members)) as donors_rate:
+                result["first_touch_gb_per_s"] = min(rate, donors_rate) / 1e9
         group.start(options.quiet_s)
 
     asked_s, donors_cpu_s, joiner_cpu_s = time.monotonic(), group.donors_cpu_s(), joiner.cpu_s()
