@@ -61,7 +61,7 @@ One run each with the codec, of 3B on loopback, where plain TCP takes 0.87 to 0.
 | `--lora` | 0.72 | 1.23 | 1.00 | 0.42 | 0.03 |
 | `--ranks 4 --threads 1` | 1.80 | 1.56 | 1.18 | 0.42 | 0.15 |
 
-With four ranks, the joining thread hands the parts over one at a time, and was 0.19 s behind at the last byte.
+With four ranks, the joining thread hands the parts over one at a time, and was 0.19 s behind at the last byte. [That has since been changed](timeline-of-a-join.md#changes).
 
 ### Where a donor's trainer loses time
 
