@@ -22,11 +22,9 @@ from swarmfill.cli import main
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import metrics as ops_metrics
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from tests.cli.site import ROOT, eventually
-from tests.ops.statuses import report_of, status_of
 from tests.ports import free_port
 from tests.transfer.conftest import unhurried as unhurried
 
@@ -185,22 +183,28 @@ def test_a_members_log_names_each_worker_that_comes_or_goes(site):
 
 
 def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
-    site.issue("a", "spare")
+    def served(port):
+        return dict(re.findall(r"^swarmfill_(\w+)(?:\{.*\})? (\S+)$", scrape(port), re.M))
+
+    site.issue("a", "b", "spare")
     site.start("a", metrics=str(port := free_port()))
     site.launch("spare", "--standby", neighbors=site.addresses["a"])
     eventually(
         lambda: [site.status("a")[key] for key in ("joining", "standbys")] == [[], ["spare"]]
     )
     eventually(lambda: re.search(r"standing by +spare", site.run("status", "a").stdout))
-    metrics = dict(
-        re.findall(r"^swarmfill_(\w+)\S* (\S+)$", eventually(lambda: scrape(port)), re.M)
-    )
+    metrics = eventually(lambda: "training_step" in (found := served(port)) and found)
     assert metrics["members"] == "1.0"
     table = MONITORING[MONITORING.index("| `swarmfill_`") : MONITORING.index("## Alerts")]
-    # A founder has no join, and this one has no loss, link or checkpoint.
-    families = ops_metrics.families(status_of(report_of("a", checkpoint_at_s=1.0)))
-    later = {x.name.removeprefix("swarmfill_") for family in families for x in family.samples}
-    assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics, *later}
+    # tests/deploy scrapes a loss, and the simulator has links that are slow enough to time.
+    unknown = {"loss", "link_up_bytes_per_second", "link_down_bytes_per_second"}
+    later = {"join_phase_seconds", "join_donor_bytes", "checkpoint_timestamp_seconds"}
+    listed = set(re.findall(r"`(\w+)`", table)) - {"swarmfill_"}
+    assert listed >= unknown | later and {*metrics} == listed - unknown - later
+
+    site.start("b", via="a", metrics=str(port := free_port()))
+    eventually(lambda: site.run("pull", "file", "b").exit_code == 0 and later <= {*served(port)})
+    eventually(lambda: {*served(port)} == listed - unknown)
 
 
 @pytest.mark.parametrize("name", ["checkpoint", "worker"])

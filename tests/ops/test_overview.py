@@ -9,6 +9,7 @@ import re
 import subprocess
 import sys
 import threading
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -17,6 +18,8 @@ from rich.console import Console
 import swarmfill
 from swarmfill.cli import status_page
 from swarmfill.group.link_times import DOWN, UP, LinkTimes
+from swarmfill.group.log.records import Member, Record
+from swarmfill.group.members.chronicle import Departures
 from swarmfill.ops import wire
 from swarmfill.ops.overview import overview
 from swarmfill.ops.report import RELEASE, Join, Report
@@ -142,6 +145,19 @@ def test_a_crash_is_told_from_a_leave(run, ending, reason):
                 raise ending
         went = eventually(lambda: run.ask(first, wire.AskStatus(), wire.Status).group.departures)
     assert (went[-1].name, went[-1].reason) == ("b", reason)
+
+
+def test_a_name_that_is_admitted_anew_has_restarted_unless_it_was_evicted_first():
+    def reasons(**changes):
+        record = Record(1, b"", (), "a", admitted=(Member("b", 2, "new:1", ""),), **changes)
+        (departures := Departures()).note(record, view, view, 0.0)
+        return [each.reason for each in departures.recent(0.0)]
+
+    view = SimpleNamespace(members={}, step=3, slow_links={})
+    assert reasons() == []
+    view.members["b"] = Member("b", 1, "old:1", "")
+    assert reasons() == ["restarted"]
+    assert reasons(removed=("b",), evicted=("b",)) == ["lost"]
 
 
 def test_a_member_that_cannot_be_dialled_is_reported_in_a_watch(site):
