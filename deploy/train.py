@@ -17,6 +17,9 @@ import time
 from pathlib import Path
 
 import swarmfill
+from swarmfill.checkpoint import read_with
+from swarmfill.checkpoint.file_format import NoCheckpoint
+from swarmfill.checkpoint.locations import Url, locate
 
 FOUND = Path("found")
 log = logging.getLogger("train")
@@ -24,6 +27,11 @@ log = logging.getLogger("train")
 
 def checkpoints(path: Path) -> list[str]:
     """The others lie beside the file that a link leads to."""
+    if isinstance(url := locate(path), Url):
+        try:
+            return read_with(url, "read", lambda *_: [str(url)])
+        except NoCheckpoint:
+            return []
     real = path.resolve() if path.is_symlink() else path
     paths = [path, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
     return [str(each) for each in paths if each.exists()]
@@ -40,14 +48,14 @@ def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
             f"The file `found` says `new` beside checkpoints: {', '.join(saved)}. "
             "Move them away to begin at step 0, or empty `found` to restore."
         )
-    if path.exists():
+    if str(locate(path)) in saved:
         return "restore"
     if saved:
         raise swarmfill.ConfigError(
             f"There is no {path}. Rename one of {', '.join(saved)} to that."
         )
     raise swarmfill.ConfigError(
-        f"{path.resolve()} is missing. Mount its volume, or write `new` into the file `found` to "
+        f"{locate(path)} is missing. Mount its volume, or write `new` into the file `found` to "
         "begin at step 0."
     )
 

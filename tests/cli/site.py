@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 
 from click.testing import CliRunner
@@ -26,6 +27,13 @@ def eventually(probe):
         assert time.monotonic() < deadline
         time.sleep(0.05)
     return found
+
+
+def scrape(port):
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics") as page:
+        return page.read().decode()
+    return ""
 
 
 class Site:

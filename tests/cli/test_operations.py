@@ -1,6 +1,5 @@
 """The operator's commands against real workers."""
 
-import contextlib
 import functools
 import json
 import os
@@ -9,7 +8,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +22,7 @@ from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
-from tests.cli.site import ROOT, eventually
+from tests.cli.site import ROOT, eventually, scrape
 from tests.ports import free_port
 from tests.transfer.conftest import unhurried as unhurried
 
@@ -62,13 +60,6 @@ def stop_and_flip(site, killed, flipped):
     eventually(lambda: {site.run("status", name).exit_code for name in site.jobs} == {3})
     site.jobs[flipped].send_signal(signal.SIGUSR2)
     site.logged(flipped, "Flipped.")
-
-
-def scrape(port):
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics") as page:
-        return page.read().decode()
-    return ""
 
 
 def test_the_manuals_examples(site):

@@ -8,15 +8,18 @@ from pathlib import Path
 
 import pytest
 
-from tests.cli.site import ROOT, eventually
+from tests.checkpoint.buckets import bucket as bucket
+from tests.checkpoint.buckets import s3_port as s3_port
+from tests.cli.site import ROOT, eventually, scrape
 from tests.deploy.recipe import shipped as shipped
 from tests.deploy.recipe import starts
-from tests.ports import free_address
+from tests.ports import free_address, free_port
 
 
 def test_a_job_that_lost_every_worker_restores_once_all_have_answered(shipped):
     def launch(name):
-        shipped.launch(name, "--closed", neighbors=everyone, listen=shipped.addresses[name])
+        settings = {"listen": shipped.addresses[name], "metrics": str(ports[name])}
+        shipped.launch(name, "--closed", neighbors=everyone, **settings)
 
     def has_learned():
         seen = shipped.status("a")
@@ -25,12 +28,14 @@ def test_a_job_that_lost_every_worker_restores_once_all_have_answered(shipped):
 
     shipped.issue("a", "b", "h")
     shipped.addresses = {name: free_address() for name in "abh"}
+    ports = {name: free_port() for name in "ab"}
     everyone = " ".join(shipped.addresses.values())
     Path("a/found").write_text("new")
     for name in "ab":
         launch(name)
     assert [starts(Path(name, "log"), 1)[0][1] for name in "ab"] == ["new", "join"]
     seen = eventually(has_learned)
+    eventually(lambda: "\nswarmfill_loss " in scrape(ports["a"]))
     assert seen["total"]["tokens"] >= 64 * seen["total"]["steps"] > 0
     assert sum(seen["joins"]["b"]["phases_s"].values()) == pytest.approx(
         seen["joins"]["b"]["join_s"]
@@ -85,6 +90,20 @@ def test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to(shipped, missing
     assert Path("a/found").exists() and shipped.jobs["a"].wait(60) == 2
     shipped.launch("a", found="new\n")
     shipped.logged("a", "is a member at step 0")
+
+
+def test_the_file_found_guards_a_bucket_as_it_does_a_file(shipped, bucket):
+    shipped.issue("a")
+    arguments = f"--checkpoint={bucket.url}", "--steps=20"
+    for found, status, said in (
+        ("", 2, "is missing"),
+        ("new", 0, "Saved step"),
+        ("new", 2, "beside checkpoints"),
+        ("", 0, r"at step [1-9].*\(restore\)"),
+    ):
+        shipped.launch("a", *arguments, found=found)
+        assert shipped.jobs["a"].wait(180) == status
+        shipped.logged("a", said)
 
 
 def test_the_shipped_job_is_not_restarted_for_another_model(shipped):

@@ -2,7 +2,10 @@
 
 import asyncio
 import dataclasses
+import logging
 import random
+import shutil
+import threading
 from types import SimpleNamespace
 
 import msgspec
@@ -13,6 +16,7 @@ from swarmfill.ops import handover, restart
 from swarmfill.ops.wire import Empty, Saved
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
+from tests.cli.site import eventually
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
 from tests.ports import free_address
@@ -73,6 +77,79 @@ def test_no_checkpoint_is_restored_over_a_handovers_copy(run, tmp_path):
     assert not swarmfill.should_restore(config, run.file)
 
 
+class StillWaiting(Exception):
+    """Ends a wait after one round, with its reason."""
+
+
+@pytest.fixture
+def alone(run, tmp_path, monkeypatch):
+    """The settings of a closed list of one."""
+
+    async def once(waiter, round=restart.Waiter.round):
+        if (outcome := await round(waiter)) is None:
+            raise StillWaiting(waiter._reason)
+        return outcome
+
+    monkeypatch.setattr(restart.Waiter, "round", once)
+    monkeypatch.setattr(restart, "_PATIENCE_S", 60)
+    config = run.config("a", address := free_address())
+    return dataclasses.replace(config, listen=address, handover_folder=tmp_path)
+
+
+@pytest.mark.parametrize("fault", ["header", "read", "volume"])
+def test_nothing_is_restored_while_another_machine_cannot_read_its_checkpoint(
+    run, tmp_path, caplog, fault
+):
+    def config(name):
+        return dataclasses.replace(run.config(name, *addresses.values()), listen=addresses[name])
+
+    def wait(name, place):
+        outcomes[name] = swarmfill.should_restore(config(name), place)
+
+    outcomes = {}
+    with run.found("a") as worker:
+        worker.save(run.file)
+    with swarmfill.found({}, id, run.config("b"), step=9) as worker:
+        worker.save(newer := tmp_path / "newer")
+    addresses, file = {name: free_address() for name in "ab"}, tmp_path / "own"
+    if fault == "header":
+        file.write_bytes(newer.read_bytes()[:100])
+    else:
+        file.symlink_to("own" if fault == "read" else "unmounted/own")
+    for name, place in ("a", run.file), ("b", file):
+        threading.Thread(target=wait, args=(name, place), daemon=True).start()
+    with caplog.at_level(logging.DEBUG, restart.log.name):  # Each refusal by `b` is logged.
+        eventually(lambda: outcomes or caplog.text.count("waits: it cannot read") > 3)
+    newer.replace(file)
+    assert eventually(lambda: outcomes) == {"b": True}
+    with swarmfill.found({}, id, config("b"), step=swarmfill.restore({}, file)):
+        eventually(lambda: "a" in outcomes)
+    assert not outcomes["a"]
+
+
+def test_a_missing_file_and_an_empty_bucket_hold_no_checkpoint(run, alone, bucket):
+    for place in run.file, bucket.url:
+        with pytest.raises(StillWaiting, match="nobody has a checkpoint"):
+            swarmfill.should_restore(alone, place)
+
+
+def test_a_run_that_is_lost_just_after_a_handover_does_not_go_back_before_it(run, alone):
+    with run.found("a") as worker:
+        worker.save(run.file)
+    (folder := handover.folder_of(alone, "a")).mkdir()
+    with swarmfill.found({}, id, run.config("a"), step=9) as worker:
+        worker.save(folder / "copy")
+    handover.write_note(folder, handover.Note("copy", "ab", 9, "a", (), 1, 1, "mean", True, False))
+    with pytest.raises(StillWaiting, match="only a has the newest"):
+        swarmfill.should_restore(alone, run.file)
+    shutil.copy(folder / "copy", run.file)
+    assert swarmfill.should_restore(alone, run.file)
+    run.file.unlink()
+    with run.found("a") as worker:  # An operator has gone back on purpose.
+        worker.save(run.file)
+    assert swarmfill.should_restore(alone, run.file)
+
+
 async def story(seed):
     """Machines restart with other checkpoints, while questions take any time. Counts the forks."""
     dice, machines, forks, restores = random.Random(seed), dict.fromkeys("abc"), 0, 0
@@ -95,7 +172,7 @@ async def story(seed):
             saved = Saved(b"run", dice.randrange(1 << 30), 0)
             config, credentials = SimpleNamespace(neighbors="abc"), SimpleNamespace(name=name)
             machines[name] = waiter = Waiter(config, credentials, None, True)
-            waiter._saved = saved
+            waiter._holdings, waiter._has_read = restart.Holdings(saved), True
             while (outcome := await waiter.round()) is None and dice.random() < 0.4:
                 pass
             exists = any(each is LIVE for each in machines.values())

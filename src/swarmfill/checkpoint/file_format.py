@@ -57,6 +57,10 @@ class BadCheckpoint(ConfigError):
     """A file is not a whole checkpoint of a known version. Nothing was loaded."""
 
 
+class NoCheckpoint(BadCheckpoint):
+    """A bucket's folder could be listed, and holds none."""
+
+
 @dataclass(frozen=True)
 class Contents:
     description: Description

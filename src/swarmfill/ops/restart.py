@@ -10,7 +10,8 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
@@ -41,6 +42,20 @@ class Decision(NamedTuple):
     """What the others are waiting for."""
 
 
+class Holdings(NamedTuple):
+    saved: Saved | None
+    """The newest state on this machine's storage."""
+    elsewhere: Path | None = None
+    """Where that is, if it is not the checkpoint that the program would restore."""
+
+
+def newest(files: Sequence[Saved]) -> list[Saved]:
+    """Those with the furthest step of the run that was most recently alive."""
+    run = max((each.time_ms, each.run) for each in files)[1]
+    step = max(each.step for each in files if each.run == run)
+    return [each for each in files if (each.run, each.step) == (run, step)]
+
+
 def decide(answers: Answers, own: Empty) -> Decision:
     """For answers of which none is from a run that can be joined."""
     empty = {at: each for at, each in answers.items() if isinstance(each, Empty)}
@@ -53,11 +68,11 @@ def decide(answers: Answers, own: Empty) -> Decision:
         return Decision(None, f"{differing[0]} lists other neighbors, and all need the same list")
     if own.life not in {each.life for each in empty.values()}:
         return Decision(None, "this machine is not among its neighbors, so the list is not closed")
-    saved = [(each.saved, each) for each in empty.values() if each.saved]
+    saved = [each.saved for each in empty.values() if each.saved]
     if not saved:
         return Decision(None, "nobody has a checkpoint, so the run has to be founded")
-    run = max((file.time_ms, file.run) for file, _ in saved)[1]
-    _, best = max(saved, key=lambda x: (x[0].run == run, x[0].step, x[1].can_found, x[1].life))
+    latest = newest(saved)
+    best = max(empty.values(), key=lambda each: (each.saved in latest, each.can_found, each.life))
     if not best.can_found:
         return Decision(None, f"only {best.name} has the newest checkpoint. Copy it to a worker")
     return Decision(best.life, f"{best.name} is to restore the run")
@@ -68,13 +83,13 @@ class Waiter:
         self,
         config: Config,
         credentials: Credentials,
-        read_saved: Callable[[], Saved | None],
+        read_holdings: Callable[[], Holdings],
         can_found: bool,
     ) -> None:
-        self._credentials, self._read_saved, self._can_found = credentials, read_saved, can_found
+        self._credentials, self._read, self._can_found = credentials, read_holdings, can_found
         self._addresses = sorted({*config.neighbors})
         self._life, self._claims, self._has_read = secrets.randbits(63), False, False
-        self._saved: Saved | None = None
+        self._holdings = Holdings(None)
         self._reason = "it has just started"
 
     async def run(self, listener: Listener) -> bool:
@@ -85,7 +100,7 @@ class Waiter:
             if await self._ask_all() is None:  # A join need not wait for the checkpoint's storage.
                 return False
             while True:
-                self._saved, self._has_read = await asyncio.to_thread(self._read_saved), True
+                await self._look_at_storage()
                 if (outcome := await self.round()) is not None:
                     return outcome
                 await asyncio.sleep(_ROUND_S + _ROUND_S_EACH * len(self._addresses))
@@ -98,6 +113,8 @@ class Waiter:
         """
         if (first := await self._ask_all()) is None:
             return False
+        if not self._has_read:
+            return None
         decision = decide(first, self.answer())
         if decision.restorer == self._life:
             self._claims = True
@@ -106,15 +123,31 @@ class Waiter:
                 log.warning("Nobody holds the run, and this machine has its newest checkpoint.")
                 return True
             self._claims = False
-        elif decision.reason != self._reason:
-            log.warning("This machine waits for a run: %s.", decision.reason)
-        self._reason = decision.reason
+        self._wait_because(decision.reason)
         return None
 
     def answer(self) -> Empty:
         neighbors = xxhash.xxh3_64_hexdigest(" ".join(self._addresses).encode())
-        name = self._credentials.name
-        return Empty(name, self._life, neighbors, self._saved, self._can_found, self._claims)
+        name, (saved, elsewhere) = self._credentials.name, self._holdings
+        can_found = self._can_found and not elsewhere
+        return Empty(name, self._life, neighbors, saved, can_found, self._claims)
+
+    async def _look_at_storage(self) -> None:
+        """While that fails, this machine gives no answer, and so nobody restores."""
+        try:
+            holdings = await asyncio.to_thread(self._read)
+        except SwarmfillError as error:
+            self._has_read = False
+            self._wait_because(f"it cannot read its checkpoint. {str(error).rstrip('.')}")
+            return
+        if holdings.elsewhere and holdings != self._holdings:
+            log.warning("%s is newer than this machine's checkpoint.", holdings.elsewhere)
+        self._holdings, self._has_read = holdings, True
+
+    def _wait_because(self, reason: str) -> None:
+        if reason != self._reason:
+            log.warning("This machine waits for a run: %s.", reason)
+        self._reason = reason
 
     def _still_yields(self, before: object, now: object) -> bool:
         if not (isinstance(before, Empty) and isinstance(now, Empty)):

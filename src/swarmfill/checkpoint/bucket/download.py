@@ -20,7 +20,7 @@ from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current
 from swarmfill.checkpoint.bucket.client import Bucket
 from swarmfill.checkpoint.bucket.manifest import Part, part_key
-from swarmfill.checkpoint.file_format import BadCheckpoint, Contents
+from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
 from swarmfill.checkpoint.locations import Url
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.revocation import Revocation
@@ -82,8 +82,10 @@ class Download:
             return Remote(self._bucket, *manifests.decode(text))
         for key, error in catalog.unreadable.items():
             raise ValueError(f"{key} may be the current checkpoint, but {error}")
+        if not catalog.checkpoints:
+            raise NoCheckpoint(self._refusal("it holds no checkpoint"))
         if not (best := current(catalog.checkpoints)):
-            raise ValueError(f"it holds no {'current ' if catalog.checkpoints else ''}checkpoint")
+            raise ValueError("it holds no current checkpoint")
         return best
 
     def _read(self, sizes: Mapping[int, int], take: Take) -> None:
