@@ -115,3 +115,27 @@ def test_the_next_run_starts_without_latecomers(present, wait_s):
         world.kill(f"w{number}")
     world.run_until(lambda: view(world) and view(world).started, "it never starts")
     assert wait_s < world.timeline.now < wait_s + 2 and len(view(world).ranked) == present
+
+
+def paused_through_the_end(saved):
+    world = group("aaa")
+    take_steps(world, 6)
+    for worker in world.live():
+        worker.life.drains = True
+    ask(world, "w0", drain_s=2)
+    world.timeline.run(1)
+    world.pause("w2", 30)
+    world.timeline.run(60)
+    assert_ended(world, saved)
+    return world.workers["w2"]
+
+
+def test_a_member_that_has_missed_the_end_is_not_advised_to_recover(saved):
+    assert "a second run" in paused_through_the_end(saved).node.beats.stalls.current.reason
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/member-misses-the-end-of-a-handover.md")
+def test_a_member_that_has_missed_the_end_cannot_start_a_second_run(saved):
+    worker = paused_through_the_end(saved)
+    with pytest.raises(SwarmfillError):
+        worker.node.recover([], worker.sidecar.now)

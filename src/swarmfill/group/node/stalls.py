@@ -148,6 +148,11 @@ def _lost_majority(context: Context) -> str:
     remedy = "Training goes on when they return, or after `swarmfill recover`"
     if len(view.voters) - len(restarted) < view.majority:
         remedy = "Only `swarmfill recover` helps"
+    if view.handover:
+        remedy = (
+            "If the others have finished the handover, restart this worker: `swarmfill recover` "
+            "would start a second run. Use that only if no worker has saved its copy"
+        )
     if restarted:
         remedy += f". Restarted as new workers, with no vote: {', '.join(restarted)}"
     return (
