@@ -46,20 +46,31 @@ A checkpoint is deleted only for a whole one that supersedes it, in an order tha
 that finds that it was paused for half of that withdraws its manifest.
 
 **Limits.** A writer takes a checkpoint for whole if its objects have the right sizes. Only a reader checks their bytes. Writers that thin the history at the same moment
-may choose different ones to delete, and so leave fewer than were asked for. A restore holds the whole download beside the state, since it promises to load nothing from a damaged checkpoint.
+may choose different ones to delete, and so leave fewer than were asked for.
+
+## A restore with no copy
+
+| option | verdict |
+| --- | --- |
+| Download and check everything, then load it (386a97c5) | A damaged checkpoint loads nothing, as from a file. But a 27 GB state needs 27 GB more, and it ran at 0.61 of tuned rclone. |
+| Download once to check, and again to load | Half the speed and twice the traffic, and an outage could still interrupt the second pass. |
+| **Check the sizes first, then check each object and write it into the state** | Chosen. No unchecked byte is loaded. A failure midway leaves a mixture, as a failed join does, and its error says so. That error is no `BadCheckpoint`, after which a program might start afresh. |
+
+The comparison after the load uses a hash of each piece that passed. An export fetches only the objects that hold weights: about a third of a checkpoint with Adam, and half of a streaming run's.
 
 ## Speed
 
-`python -m benchmarks.checkpoint.buckets --gb 0.6` ran on two cores of a busy AMD EPYC virtual machine, which the server, the donor and the client shared. These are rough figures:
-the one attempt on an idle machine, with 4 GB, ran past its time limit. Each is the median of three runs, or six for the restore, with the range.
+`python -m benchmarks.checkpoint.buckets --gb 0.5 --repeats 2` ran on two cores of a busy AMD EPYC virtual machine, which the server, the donor and the client shared. These are rough figures.
 
 | | seconds | speed against rclone's defaults | against rclone with 16 requests and no checksums |
 | --- | --- | --- | --- |
-| `save` | 3.6 (3.5 to 3.7) | 1.5 | 1.15 |
-| `pull` | 4.4 (4.1 to 4.7) | 1.2 | 0.94 |
-| `restore` | 1.8 (1.1 to 2.0) | 1.3 | 0.61 |
+| `save` | 2.6 to 2.8 | 1.5 | 1.2 |
+| `pull` | 3.0 to 3.3 | 1.3 | 1.0 |
+| `restore` | 0.7 to 0.9 | 2.1 | 1.0 |
 
-A restore also checks the bytes, copies them into the state and compares the result. Up to 1.4 s of its CPU time was the kernel's, probably for first touches of memory, which are slow on that machine.
+On 32 idle cores, one save of 27 GB took 100 s, and its restore took 23 s, gave the same bytes, and did not raise the peak of memory. A pull of that size was stopped by the time limit after about a minute.
+Two restores of 2 GB there took 2.0 and 2.3 s, and one download with rclone's defaults took 10.6 s. Tuned rclone's time there was not recorded. An earlier attempt with 4 GB had run past its limit of 100 s, which rclone's share alone explains.
+
 The child process at first held each object whole. Passing the bytes on as they arrive cut its kernel time from 0.9 s to 0.4 s. The copy and the comparison of a tree's arrays now use
 eight threads, whose gain was not measured by itself.
 

@@ -111,6 +111,26 @@ def test_a_holder_goes_on_from_its_own_copy(configs, tmp_path):
         assert holder.report.wire_bytes < holder.report.state_bytes / 100
 
 
+def test_the_command_says_whose_value_wins_in_the_restore(configs, tmp_path):
+    def build(value):
+        (model := torch.nn.Linear(2, 2)).register_buffer("table", torch.ones(2) * value, False)
+        return model, Replica(model, torch.optim.SGD(model.parameters(), 0.1))
+
+    own, (model, replica) = dataclasses.replace(configs[0], handover_folder=tmp_path), build(1)
+    with replica.found(own) as worker, ThreadPoolExecutor() as pool:
+        command = pool.submit(hand_over, configs[1], own.listen, "--prefer", "*.table", "program")
+        with pytest.raises(swarmfill.HandedOver):
+            while True:
+                model(model.table).sum().backward()
+                worker.commit()
+        command.result()
+    model, replica = build(2)
+    with replica.found(own):
+        assert model.table.tolist() == [2, 2]
+    with pytest.raises(swarmfill.ConfigError, match="prefer"):
+        swarmfill.restore(build(2)[1].state, next(tmp_path.glob("worker-*/*.safetensors")))
+
+
 def through_a_handover(scheme, config, founds):
     for life in ("before", "after"):
         options = {"inner_steps": 6} if (scheme, life) == ("streaming", "after") else {}
