@@ -38,7 +38,7 @@ because the machine is the limit. [Another entry](joins-bound-by-cores.md) is ab
 - **Before the first byte** are a dozen steps of 5 to 20 ms each. The largest are building the adapter, checking the credentials, and listing where each block goes. We left them.
 - **After the last byte,** admission takes one round trip to the voters, 4 to 35 ms. It took 70 to 160 ms in some runs. By our reading a sync is then just ahead of it in the log, and the joiner
   must fetch and apply that first. Its first batch would need that anyway.
-- **After `join`,** the next step of the group brings the joiner's batches, and its work counts in the one after. That was the second sync in 12 of 14 runs, and the third in two.
+- **After `join`,** the next step of the group brings the joiner's batches, and its work counts in the one after. That was the second sync in ten of twelve runs, and the third in two.
   Earlier figures were a step too long, since the benchmark saw it only at the following `commit`.
 
 ## Changes
@@ -75,4 +75,4 @@ The pull is faster afterwards, and starts later by as much. With 28 streams on l
 
 ## Not traced
 
-One of about twenty joins on loopback stood still for 0.4 s before its tenth percent. With `--parts 5` the first byte came after 0.4 s, probably since a part is then larger than the donor's pool.
+One of about fifteen joins on loopback stood still for 0.4 s before its tenth percent. With `--parts 5` the first byte came after 0.4 s, probably since a part is then larger than the donor's pool.
