@@ -28,6 +28,8 @@ In four of eight simulated runs it still took a little from afar 3 s after a nea
 
 ## Measurements
 
+[A later entry](crowd-costs.md) has a profile, what was changed after it, and newer figures.
+
 Each row is one run of `benchmarks/join/crowds.py` or its forerunner. *Imports* are the bytes of state taken from members, over the state's size.
 *On the wire* includes the updates and resent packets, after the codec has packed the state to 0.71.
 The aims were 1.3 times the bound for the last of 25 or 40 joiners, and 1.2 crossings, or 1.6 if a third fail. **The aims for time are not met.**
@@ -43,7 +45,7 @@ These ran on one machine of 32 cores, at full speed, at 11954273. That machine s
 | `burst`, streaming | | p95 6.8 s | | 3.8 s |
 | `burst`, dense | | p95 9.7 s | | 6.1 s |
 
-The dense pile-up is worse than the 8 s and 4.8 s of [the open fault](bugs/crowd-stalls-training.md), though the two were not run side by side.
+`burst` is not the scenario of [the open fault](bugs/crowd-stalls-training.md), so their figures cannot be compared.
 
 The rest ran `lost-region` at 0.35 of its state, with a bound of 2.4 s, under `dilate`, on 3 to 6 cores of a host with a load of 60 to 190.
 
@@ -51,7 +53,7 @@ The rest ran `lost-region` at 0.35 of its state, with a bound of 2.4 s, under `d
 | --- | --- | --- | --- |
 | Claims and shared updates, before the codec (two runs) | 25 | 5.3 and 4.7 s | 1.14 and 1.03 |
 | With the codec | 14 | 3.0 s | (imports 1.00) |
-| As it is now, with 64 first streams to a far donor | 25 | 6.9 s | 1.70 |
+| With 64 first streams to a far donor | 25 | 6.9 s | 1.70 |
 | Not kept: a silent peer owns its share by hash, and peers cost less CPU | 25 | 6.3 s | 1.61 |
 | Not kept: that, and 8 or 12 first streams | 25 | 4.0 and 4.1 s | 0.99 and 1.00 |
 | Not kept: 16 first streams, and updates shared before peers answer (load 180) | 25 | 4.8 s | 1.33 |

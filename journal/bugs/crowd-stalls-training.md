@@ -5,7 +5,8 @@ Subject: Views. Rank 4. Open.
 **Found by** an independent test, by a model. At 300 MB they took 7 to 8 s, stalled steps for 2 s
 and cost 4.6 to 4.9 s of training in all. At 8fad8a0 they took 4 s, and cost 1 s or less.
 
-**Cause.** Not traced.
+**Cause.** On one machine, mostly [a lack of cores](../crowd-costs.md). It is not known whether the donors' queues add to it:
+with slowed clocks, one step near a crowd's start still took 0.7 to 1.2 s.
 
 **Tried.** The scenario at a twentieth of its sizes and rates, and eight joiners on three donors.
 Only four cores that others shared were at hand, and the lab reported that the machine set the pace
@@ -21,7 +22,4 @@ With 25, 28 workers shared those cores, so the gap could not be laid to the link
 `tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`, which a
 busy machine fails too.
 
-**Since joiners form a swarm** ([the entry](../swarm.md)), on 32 cores at 11954273: the p95 join takes
-9.7 s and training loses 6.1 s, or 6.8 s and 3.8 s if the state streams. Behind one link, 25 joiners
-all join, but none of 40 did in 18 s, with the machine saturated. One cause is known there: each
-joiner opens 64 streams to each far donor before it hears of the crowd.
+**Now.** On 32 cores at 1227f051, `pile-up` has a p95 of 6.2 and 6.5 s, and training loses 3.5 and 4.1 s. On 160 separate machines, 40 joiners behind one link cost no training.
