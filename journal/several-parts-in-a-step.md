@@ -59,8 +59,8 @@ The last two of the lone worker's runs were printed in the order in which they e
 
 ## Not done
 
-A worker makes its offers, waits for the sum and applies it in turn, so its computing adds to `b`. On one core that is 65 ms or more for each sync at 7B,
-which leaves a 1 Gbps link no room. Making the next step's offers during the sum would hide part of it.
+A worker made its offers, waited for the sum and applied it in turn, which left a 1 Gbps link no room.
+[Two sums in flight](two-sums-in-flight.md) later mended that, and the figures below.
 
 ## Longer spells at real speed
 

@@ -20,3 +20,42 @@ An early gradient is a guess, since the present step's verdict can still clip or
 A change of members, shares or length does the same. So a wrong guess costs one sum's time.
 
 Every worker must know a step's length before the step ahead of it is decided. The wishes therefore travel in the headers, and their median holds two steps later.
+
+## What each change gave
+
+The current figures are in [the manual](../docs/streaming.md#links-and-a-7b-model). These are single runs. The lag is in inner steps, and training is lost once it passes 33.
+
+| finding | change | before | after |
+| --- | --- | --- | --- |
+| The 1 Gbps link idled between sums | Two sums in flight, at most five parts each | 29% lost | 1.0%, with a lag of 4 to 9 |
+| BBR starved a stream of the present sum, so the early one ended first | A member sends at most 0.6 s ahead of the totals that it has. A link is timed only while most of its streams wait. | lag 33 at 15% of the size | 15 |
+| On eight machines, far streams never left BBR's startup | No restart for each sum, and streams sized by the needed rate | lag 5 to 16; 3 to 7% resent | 2 to 5; 0 to 2% |
+| On 36 machines, links with little room resent as much as they delivered | Every stream is paced at 1.7 times its needed rate while sums overlap | 10 to 53% training | 98% in a trial of that rule. 1.3 gave 66 to 85% in its first minute, and 2.5 gave 20 to 38%. |
+| The survey's probes timed the queues, and moved the lead twice in 20 s. A new leader knew no rates, and gave the slowest link a full share. | No survey in stripes. Plans carry the rates. A stuck link is avoided at once. | 9 s lost to three faults | no waiting |
+| A member that had missed a sum asked the nearest peer for 170 MB, and that peer was then named as slow | It asks one whose link has room | two members rested | one |
+
+## What the lag costs in loss
+
+`benchmarks/adapter/torch_lag.py` was run as for [several parts in a step](several-parts-in-a-step.md), with `early.LEAST_BYTES` set to 0, since its model is small.
+The group took 79 to 85 s on busy cores for 60 s of padded steps. So the lone worker was given 2,100 steps, which is 84 s.
+
+| held-out loss | seed 0 | 1 | 2 | mean |
+| --- | --- | --- | --- | --- |
+| 3bb0b7c, from that entry | 1.464 | 1.445 | 1.456 | 1.455 |
+| no delay | 1.440 | 1.445 | 1.446 | 1.444 |
+| each step of the group delayed by four inner steps | 1.466 | 1.459 | 1.476 | 1.467 |
+| one worker at equal time, in any order of seeds | 1.455 | 1.454 | 1.443 | 1.451 |
+
+Both are within 1% of 3bb0b7c. At equal time the group is only level with one worker, and behind it with the delay. At equal steps one worker gets 1.532.
+
+## Wrong guesses
+
+- A new deal voids an early sum, so it was made only if the busiest owner would gain a fifth. That ignored regions with no owner. Twelve newcomers then sent their whole offers between regions for good. Each region is now judged by itself.
+- A trainer was taken to trail the others whenever the clock said so. With very short steps, all then made their copies too early. It now has to trail in the headers.
+- A link that keeps up with the pacing shows no rate. Letting it claim a high one gave slow links their shares back.
+
+## Not done
+
+- A fault still repeats both sums. A dead member's values must leave every stripe, so the slowest link has to receive new totals anyway.
+- While sums overlap, a member that owns nothing is measured only if its link is full. So a mended link, or a lone newcomer, may own nothing for long.
+- A 1 Gbps member regains at most a quarter of the time, so faults that keep coming do use up the overlap.

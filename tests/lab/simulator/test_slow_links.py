@@ -25,6 +25,7 @@ from tests.lab.simulator.stripes import GAP_S, REGIONS, slow_down
 
 STRIPES = {"striped": True, "update_bytes": 100 << 20, "step_s": 1.0}
 TREE = {"update_bytes": 2 << 20}
+LONG_STEPS = {"update_bytes": 280 << 20, "step_s": 3.2, "period_s": 3.2}
 
 
 def slowed(name, gbps, regions=REGIONS, **job):
@@ -205,3 +206,18 @@ def test_a_member_that_missed_a_sum_asks_no_link_that_the_sums_fill():
     peers = [*map(context.peer, ("w0", "w1", "w3"))]
     assert [peer.name for peer in context.with_room(peers)] == ["w0", "w3"]
     assert context.with_room(peers[1:2]) == peers[1:2]
+
+
+def test_owners_that_slow_down_together_give_up_their_stripes_in_one_new_plan():
+    def story():
+        world, _, _ = slowed("w1", 25, "aaaabbbb", **STRIPES | LONG_STEPS)
+        next_step(world)
+        slow, node = {"w1", "w2", "w6"}, world.workers["w5"].sidecar.node
+        for name in slow:
+            slow_down(world, name, 1.0)
+        run_briskly_until(world, lambda: node.exchange and not node.exchange.owners & slow)
+        assert node.exchange.plan.attempt[2] == 1
+        next_step(world)
+        assert contributors(world, view(world).step) == {*world.workers}
+
+    assert_needs_its_rule(story, SlowLinks, "relieve_owners", lambda *_: False)

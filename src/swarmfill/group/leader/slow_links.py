@@ -15,7 +15,7 @@ from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.link_times import DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
-from swarmfill.group.messages import Timing
+from swarmfill.group.messages import StripePlan, Timing
 
 _SLOWER, _FAR_SLOWER = 1.5, 3.0
 """Than the usual link. A link that is not even the first is never blamed."""
@@ -36,6 +36,8 @@ _OVERLAPPED_RESTS, _BLOCKING_RESTS = 5, 100
 Without overlap the two sums of a trial lose it, and that must stay under 2%."""
 _LONGEST_REST_S = 600.0
 _CLEARING_SUMS = 4
+_OWNERS_LOAD = 1.5
+"""An owner moves about two updates. A sum is begun again if not even so many fit the period."""
 _NEEDED_S = 5.0
 _LONG_INTERVAL_S = 30.0
 """Between sums so far apart, a slow link costs less than the loss of the member's work."""
@@ -83,6 +85,17 @@ class SlowLinks:
             if period_s and own_s > max(period_s, _FAR_SLOWER * usual_s) and not must_count:
                 return name
         return None
+
+    def relieve_owners(self, round: Round, plan: StripePlan) -> bool:
+        """Marks every owner whose link cannot carry its stripes in time. True if there is one."""
+        context, period_s = self._context, allowed_period_s(round.collection.total().timings)
+        times = {name: (up, 0.0) for name, (up, _) in self._times().items()}
+        outliers = self._in_stripes(round, times, plan.length) if period_s and times else {}
+        owners = outliers.keys() & stripes.owners(context.view, plan).keys() - self.full_links()
+        found = sorted(name for name in owners if _OWNERS_LOAD * outliers[name][0] > period_s)
+        self._full_until |= dict.fromkeys(found, context.clock.now + _LONG_INTERVAL_S)
+        self.low_rates |= {name: plan.length / outliers[name][0] for name in found}
+        return bool(found)
 
     def between_steps(
         self, round: Round, cut: Collection[str], is_ruled: bool, is_undecided: bool

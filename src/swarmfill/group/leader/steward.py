@@ -141,7 +141,7 @@ class Steward:
                     if held and self._stalls:
                         return contributors  # The rest ask for it when it is proposed.
                     self._escalate(round)
-                elif not (self._cut_laggard(round) & contributors or self._avoid_link(round, plan)):
+                elif not self._mends_delay(round, plan, contributors):
                     return None
         present &= ~self._cut
         if not wanted & present:
@@ -264,7 +264,9 @@ class Steward:
         view = self._context.view
         rates = {rank: rate for t in self._tallies(round) for rank, rate in t.rates.items()}
         seen = {
-            name: max(rates.get(rank, 0), _FADING * self._seen.get(name, 0))
+            name: max(
+                rates.get(rank, 0), (_FADING if rank in rates else 1) * self._seen.get(name, 0)
+            )
             for rank, name in enumerate(view.slots)
         }
         self._seen = {name: rate for name, rate in seen.items() if rate >= 1}
@@ -302,6 +304,19 @@ class Steward:
             self._cut |= others & self._mask(suspects) & ~self._cut or others
         elif not suspects.isdisjoint(self._context.view.hidden):
             self._stalls = _HUB_STALLS  # New streams would meet the same NAT.
+
+    def _mends_delay(self, round: Round, plan: StripePlan, contributors: int) -> bool:
+        """Whether it has found a reason to plan a sum that still moves anew."""
+        context, period_s = self._context, allowed_period_s(round.collection.total().timings)
+        is_late = context.clock.now - self._began > max(
+            period_s, SILENCE_S + context.peers.answer_s()
+        )
+        if is_late and self._slow_links.relieve_owners(round, plan):
+            return True
+        if self._cut_laggard(round) & contributors:
+            self._slow_links.relieve_owners(round, plan)  # Or each would cost a plan of its own.
+            return True
+        return self._avoid_link(round, plan)
 
     def _cut_laggard(self, round: Round) -> int:
         """Closes the sum without one member that is far slower than the rest. Gives its rank."""
