@@ -32,7 +32,7 @@ One machine with 32 cores, stock hosts, one run for each figure. The machine set
 | `pile-up`: p95, s | 7.9, 8.1 | 6.2, 6.5 | 3 |
 | ... training lost, s | 4.5, 4.8 | 3.5, 4.1 | 0.5 |
 
-With only the changes of the first table, 40 joiners all joined, the last in 11.4 s. At 1227f051 the machine's host was busy in the remaining runs, so their times say little:
+With the changes of the first table and eight first streams, which were not kept, 40 joiners all joined, the last in 11.4 s. At 1227f051 the machine's host was busy in the remaining runs, so their times say little:
 none of 40 had joined after 18 s, 25 at 0.3 of the rates took 1.63 times the bound with 1.04 crossings, and `pile-up` at a tenth of the rates took 1.68 times its donors' bound.
 With a third of the joiners failing, the other 16 joined, with 1.07 crossings.
 
