@@ -100,12 +100,11 @@ def test_silent_seniors_stop_the_run_whenever_each_of_them_returns(pauses_s):
     silent_seniors_stop_the_run(pauses_s)
 
 
-@pytest.mark.parametrize("patience_s", [0.0, 3.0])
-def test_seniors_that_hang_until_they_are_dropped_stop_the_run(patience_s):
+@pytest.mark.parametrize(("patience_s", "hang_s"), [(0.0, 6.0), (3.0, 9.0), (3.0, 15.0)])
+def test_seniors_that_hang_until_they_are_dropped_stop_the_run(patience_s, hang_s):
     """With patience, the second is dropped by a later record than the first."""
     world = parted()
     world.workers["w1"].tell(events.Patience(patience_s))
-    hang_s = 6.0 + 3 * patience_s
     ends_safely(world, lambda: [world.pause(name, hang_s, trainer_only=True) for name in SENIORS])
 
 

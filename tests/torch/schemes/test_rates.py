@@ -190,18 +190,36 @@ def one_pass(configs, scheme, rates, each, length=240, apart=False):
     return -groups_weight(replicas[0]), replicas
 
 
-@each_scheme
-@pytest.mark.parametrize("rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str)
-def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
-    configs, caplog, lockstep, scheme, rates
-):
+each_fault = pytest.mark.parametrize(
+    "rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str
+)
+
+
+def assert_every_sample_counts(configs, scheme, rates):
+    """Gives the name of the worker that is wild, or else has a flipped weight."""
+
     def flip(model, index, count, _):
         if max(rates) == 1 and (index, count) == (2, 10):
             model.weight.data[1, 7] = 1e12
 
     moved, _ = one_pass(configs, scheme, rates, each=flip, apart=True)
     assert moved.min() > (0.1 if scheme == "diloco" else 0.32) and moved.max() < 1.02
-    assert held_back(caplog) == {f"w{rates.index(100) if 100 in rates else 2}"}
+    return f"w{rates.index(100) if 100 in rates else 2}"
+
+
+@each_scheme
+@each_fault
+def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
+    configs, caplog, lockstep, scheme, rates
+):
+    faulty = assert_every_sample_counts(configs, scheme, rates)
+    assert held_back(caplog) == {faulty}
+
+
+@each_fault
+def test_every_sample_also_counts_if_the_workers_are_not_in_lockstep(configs, rates):
+    """A sound worker may then be held too: journal/bugs/sound-worker-is-named-as-held-back.md."""
+    assert_every_sample_counts(configs, "4 parts", rates)
 
 
 @each_scheme
