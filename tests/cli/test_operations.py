@@ -5,7 +5,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -29,15 +28,17 @@ from tests.transfer.conftest import unhurried as unhurried
 MANUAL = (ROOT / "docs/operations.md").read_text()
 MONITORING = (ROOT / "docs/monitoring.md").read_text()
 
-FLIPS_A_BIT_ON_SIGUSR2 = """
-import runpy, signal, sys, swarmfill
+FLIPS_A_BIT_WHEN_TOLD = """
+import os, runpy, sys, threading, time, swarmfill
 
 def join(state, *rest, join=swarmfill.join):
-    def flip(*_):
+    def flip():  # A signal could go to another thread than the main one, and wait for it to wake.
+        while not os.path.exists("flip"):
+            time.sleep(0.05)
         state["ballast"].view("u4")[9] ^= 1
         print("Flipped.", file=sys.stderr, flush=True)
 
-    signal.signal(signal.SIGUSR2, flip)
+    threading.Thread(target=flip, daemon=True).start()
     return join(state, *rest)
 
 swarmfill.join = join
@@ -58,7 +59,7 @@ def is_sound(path):
 def stop_and_flip(site, killed, flipped):
     site.kill(*killed)
     eventually(lambda: {site.run("status", name).exit_code for name in site.jobs} == {3})
-    site.jobs[flipped].send_signal(signal.SIGUSR2)
+    (site.folder / flipped / "flip").touch()
     site.logged(flipped, "Flipped.")
 
 
@@ -278,7 +279,7 @@ def test_a_standby_that_outlives_every_member_is_saved_and_recovered_from(site, 
 
 
 def test_recovery_does_not_start_from_a_survivor_with_a_flipped_bit(site):
-    site.python += ["-c", FLIPS_A_BIT_ON_SIGUSR2]
+    site.python += ["-c", FLIPS_A_BIT_WHEN_TOLD]
     site.issue(*"abcde", "spare")
     site.start("a")
     site.start(*"bcde", via="a")
@@ -295,7 +296,7 @@ def test_recovery_does_not_start_from_a_survivor_with_a_flipped_bit(site):
 
 
 def test_a_pull_saves_two_standbys_that_agree_and_not_one_member_with_a_flipped_bit(site):
-    site.python += ["-c", FLIPS_A_BIT_ON_SIGUSR2]
+    site.python += ["-c", FLIPS_A_BIT_WHEN_TOLD]
     site.issue(*"abc", "s1", "s2")
     site.start("a")
     site.start("b", "c", via="a")
@@ -308,7 +309,7 @@ def test_a_pull_saves_two_standbys_that_agree_and_not_one_member_with_a_flipped_
 
 
 def test_survivors_that_are_tied_are_both_saved_and_neither_is_recovered_from(site):
-    site.python += ["-c", FLIPS_A_BIT_ON_SIGUSR2]
+    site.python += ["-c", FLIPS_A_BIT_WHEN_TOLD]
     site.issue(*"abcde")
     site.start("a")
     site.start(*"bcde", via="a")
