@@ -1,7 +1,7 @@
 # What a byte of a large join costs
 
 A model of 6.7B joined over loopback in 2.8 to 3.1 s, where plain TCP takes 1.8, and the target is 1.3 times that. One of 3B took 2.3 s on `full.json`, against 1.78.
-They now take 2.6 and about 2.0 s, so both targets are still missed on this processor.
+They now take 2.6 to 2.7 s and 2.0 s, so both targets are still missed on this processor.
 
 Figures are from `python -m benchmarks.real` on 32 virtual cores of a Zen 3, which holds both ends and the links. They are single runs.
 Hosts of this kind differed by up to a fifth, so each comparison is of two runs on one host.
@@ -89,6 +89,7 @@ On three busy cores, a join of 300 MB fell from 1.6 to 2.3 s to 0.5. In C order 
 | A load whose arrays all stay skips the planning of new ones. | 0.2 s |
 | The walk makes fewer calls for each array. | 0.2 s |
 | The objects of the first large walk go straight to the collector's oldest generation. | 0.15 s |
+| A description's tensors are decoded only if their bytes differ from the joiner's own. | Not timed. It came after the 1.9 s. |
 | The last check of a load reuses the walk just before it. | 0.06 s |
 
 Half of what is left is the joiner's first walk, and a fifth is six checks that no array has changed its form. Only reading numpy's structures from C would shorten those much.
