@@ -159,10 +159,10 @@ def test_two_runs_that_two_operators_have_recovered_are_both_saved():
     assert len(found) == 2 and all(each.dispute for each in found)
 
 
-def senior_and_a_newcomer_against_two_juniors(senior_flips):
+def senior_and_a_newcomer_against_two_juniors(senior_flips, seed=0):
     """Most voters die just after the newcomer has copied the step at which the states part."""
     juniors = [Host(f"j{n}", differs_at=None if senior_flips else 4) for n in range(2)]
-    world = group([*hosts("aaaa"), *juniors, Host("last")], **unsealed(20.0))
+    world = group([*hosts("aaaa"), *juniors, Host("last")], seed, **unsealed(20.0))
     take_steps(world, 4 - view(world).step)
     world.timeline.run(1)
     if senior_flips:
@@ -186,8 +186,9 @@ def test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its
     assert "An audit would choose w0's." in question and not world.checker.truth.excuses
 
 
-def test_and_the_juniors_if_the_copy_only_repeats_the_senior():
-    question, _ = senior_and_a_newcomer_against_two_juniors(senior_flips=True)
+@pytest.mark.parametrize("seed", [0, 12])
+def test_and_the_juniors_if_the_copy_only_repeats_the_senior(seed):
+    question, _ = senior_and_a_newcomer_against_two_juniors(senior_flips=True, seed=seed)
     assert "An audit would choose j0's." in question
 
 

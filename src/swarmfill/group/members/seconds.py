@@ -61,4 +61,6 @@ def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:
     jurors = [name for name in context.view.jurors if name not in (question.donor, peer.name)]
     if question.asker:
         return context.me.name if context.me.name in jurors else ""
+    # A joiner has only a few turns, which must not all go to jurors that are known to be dead.
+    jurors.sort(key=lambda name: context.peers.gone(context.view.members[name]))
     return jurors[question.turn % len(jurors)] if jurors else ""
