@@ -54,7 +54,7 @@ may choose different ones to delete, and so leave fewer than were asked for.
 | --- | --- |
 | Download and check everything, then load it (386a97c5) | A damaged checkpoint loads nothing, as from a file. But a 27 GB state needs 27 GB more, and it ran at 0.61 of tuned rclone. |
 | Download once to check, and again to load | Half the speed and twice the traffic, and an outage could still interrupt the second pass. |
-| **Check the sizes first, then check each object and write it into the state** | Chosen. No unchecked byte is loaded. A failure midway leaves a mixture, as a failed join does, and its error says so. That error is no `BadCheckpoint`, after which a program might start afresh. |
+| **Check the sizes first, then check each object and write it into the state** | Chosen. No unchecked byte is loaded. A failure midway leaves a mixture, as a failed join does, and its error says so. That error is no `BadCheckpoint`, after which a program might start afresh. `found` refuses the mixture, and a state that has been in a run still [gets a copy first](bugs/failed-restore-leaves-a-usable-mixture.md). |
 
 The comparison after the load uses a hash of each piece that passed. An export fetches only the objects that hold weights: about a third of a checkpoint with Adam, and half of a streaming run's.
 

@@ -25,6 +25,7 @@ from swarmfill.checkpoint.bucket import draft, pruning, upload
 from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.cli import main
 from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.net.authority import throwaway_run
 from tests.checkpoint import s3_server
 from tests.checkpoint.buckets import CUT, DROP, save, state_of
 from tests.checkpoint.buckets import bucket as bucket
@@ -255,8 +256,7 @@ def test_a_reader_whose_checkpoint_is_replaced_takes_the_new_one(bucket, request
     assert bucket.restored() == 2
 
 
-@pytest.mark.parametrize("fault", ["altered", "403"])
-def test_a_restore_that_fails_midway_says_so_and_has_loaded_no_bad_byte(bucket, fault):
+def fail_at_the_last_object(bucket, fault):
     for step in 1, 2:
         bucket.save("x", step)
     key = bucket.data()[bucket.manifests()[1][-37:-5]][-1]
@@ -264,11 +264,55 @@ def test_a_restore_that_fails_midway_says_so_and_has_loaded_no_bad_byte(bucket, 
     data[len(data) // 2] ^= 1
     bucket.objects.put(key, data)
     bucket.proxy.meddle = lambda _, path: 403 * (fault == "403" and path.endswith(key))
-    with pytest.raises(SwarmfillError, match=f"{fault}.*do not train on it") as raised:
-        swarmfill.restore(state := state_of(0), bucket.url)
-    assert not isinstance(raised.value, ConfigError) and {*state["w"].tolist()} <= {0, 2}
+
+
+@pytest.fixture
+def config(tmp_path):
+    return swarmfill.Config(credentials=throwaway_run(tmp_path, ["a"])["a"], listen="localhost:0")
+
+
+@pytest.mark.parametrize("fault", ["altered", "403"])
+def test_a_state_that_has_been_in_a_run_is_untouched_by_a_failed_restore(bucket, config, fault):
+    def refused():
+        kind = BadCheckpoint if fault == "altered" else SwarmfillError
+        with pytest.raises(kind, match=f"{fault}.*Nothing was loaded"):
+            swarmfill.restore({**state}, bucket.url)
+        assert contents(state) == contents(state_of(7))
+
+    fail_at_the_last_object(bucket, fault)
+    with swarmfill.found(state := state_of(7), id, config):
+        refused()
+    refused()
+    swarmfill.found(state, id, config).close()
     bucket.save("x", 2)
     assert swarmfill.restore(state, bucket.url) == 2 and (state["w"] == 2).all()
+
+
+def test_a_join_makes_a_partly_restored_state_whole(bucket, tmp_path):
+    fail_at_the_last_object(bucket, "altered")
+    with pytest.raises(SwarmfillError, match="do not train on it"):
+        swarmfill.restore(state := state_of(0), bucket.url)
+    keys = throwaway_run(tmp_path, ["a", "b"])
+    a, b = ({"credentials": keys[name], "listen": "localhost:0"} for name in "ab")
+    with swarmfill.found(state_of(5), id, swarmfill.Config(**a)) as donor:
+        swarmfill.standby(state, id, swarmfill.Config(**b, neighbors=[donor.address])).close()
+    swarmfill.found(state, id, swarmfill.Config(**b)).close()
+    assert (state["w"] == 5).all()
+
+
+@pytest.mark.parametrize("fault", ["altered", "403"])
+def test_a_restore_that_fails_midway_loads_no_bad_byte_and_founds_no_run(bucket, config, fault):
+    fail_at_the_last_object(bucket, fault)
+    hint = bucket.manifests()[0] if fault == "altered" else ""
+    with pytest.raises(SwarmfillError, match=f"{fault}.*do not train on it.*{hint}") as raised:
+        swarmfill.restore(state := state_of(0), bucket.url)
+    assert not isinstance(raised.value, ConfigError) and {*state["w"].tolist()} <= {0, 2}
+    with pytest.raises(ConfigError, match="partly loaded"):
+        swarmfill.found({**state}, id, config).close()
+    swarmfill.found(state_of(0), id, config).close()
+    bucket.save("x", 2)
+    assert swarmfill.restore(state, bucket.url) == 2 and (state["w"] == 2).all()
+    swarmfill.found(state, id, config, step=2).close()
 
 
 def test_a_foreign_object_with_a_hash_in_its_name_is_no_manifest(bucket):

@@ -10,8 +10,9 @@ from torch.distributed.fsdp import fully_shard
 import swarmfill
 from swarmfill import headroom
 from swarmfill.checkpoint.bucket import upload
-from swarmfill.torch import Replica, StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.export import model_in
+from swarmfill.transfer import root_of
 from tests.checkpoint import s3_server
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -53,6 +54,29 @@ def test_an_export_does_not_fetch_the_optimizers_state(bucket, configs, scheme):
     (objects,) = bucket.data().values()
     fetched = {path for verb, path in bucket.proxy.requests if verb == "GET" and "/data/" in path}
     assert 0 < len(fetched) < 0.7 * len(objects)
+
+
+@pytest.mark.parametrize("scheme", [Replica, DiLoCo, StreamingDiLoCo])
+def test_an_outage_spares_a_trained_model_and_bars_a_new_one(bucket, configs, scheme):
+    options = {} if scheme is Replica else {"inner_steps": 2}
+    options |= {"overlap": 0} if scheme is StreamingDiLoCo else {}
+    model, trained = build(scheme, **options)
+    train_and_save(model, trained, configs[0], bucket.url)
+    before = root_of(trained.state.capture())
+    bucket.proxy.meddle = lambda _, path: 403 * path.endswith("/000002")
+    with pytest.raises(swarmfill.SwarmfillError, match="Nothing was loaded"):
+        swarmfill.restore(trained.state, bucket.url)
+    assert root_of(trained.state.capture()) == before
+    model, new = build(scheme, **options)
+    with pytest.raises(swarmfill.SwarmfillError, match="do not train on it"):
+        swarmfill.restore(new.state, bucket.url)
+    with pytest.raises(swarmfill.ConfigError, match="partly loaded"):
+        new.found(configs[0])
+    new = scheme(model, torch.optim.AdamW(model.parameters()), **options)
+    with pytest.raises(swarmfill.ConfigError, match="partly loaded"):
+        new.found(configs[0])
+    bucket.proxy.meddle = lambda *_: None
+    new.found(configs[0], step=swarmfill.restore(new.state, bucket.url)).close()
 
 
 def on_a_rank(config, environment, url, trains):

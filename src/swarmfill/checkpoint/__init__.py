@@ -17,7 +17,7 @@ from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
 from swarmfill.errors import SwarmfillError
 from swarmfill.net import revocation
-from swarmfill.state import restoring
+from swarmfill.state import condition, restoring
 from swarmfill.state.contents import Content, Superseded, in_memory
 from swarmfill.state.layout import State
 
@@ -32,7 +32,8 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
     A truncated or altered file, or one of another layout, raises before anything is loaded. A
-    bucket's bytes go straight into the state, so its error says whether any have.
+    bucket's bytes go straight into a state that has been in no run. If that fails midway, `found`
+    refuses the state.
     Workers that this process starts from now on refuse the names that the checkpoint's run did,
     and a run that it founds at that step counts as a continuation of the checkpoint's.
     """
@@ -42,6 +43,7 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
         saved = restoring.Saved(contents.description, found.tensors, contents.step, sides)
         restoring.restore(state, saved)
         if found.has_changed():
+            condition.note_mixed(state)
             raise SwarmfillError(
                 f"{path} was written to while it was restored. The state may be a mixture: do not "
                 "train on it. Restore it again once the writer has finished."

@@ -15,7 +15,7 @@ from fnmatch import fnmatchcase
 from typing import Any, Protocol, runtime_checkable
 
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
-from swarmfill.state import codec, contents, parts
+from swarmfill.state import codec, condition, contents, parts
 from swarmfill.state.contents import Content
 from swarmfill.state.layout import Description, Load, State
 from swarmfill.state.store import Range, own_store
@@ -86,7 +86,13 @@ class Saved:
     step: int
     prefer: Preferences = field(default_factory=Preferences)
 
-    def fill(self, load: Load) -> None:
+    def safe_for(self, state: State) -> Saved:
+        """A state that may be a run's last copy is overwritten only once every byte is here."""
+        if condition.may_be_last_copy(state):
+            return replace(self, contents=contents.in_memory(self.contents))
+        return self
+
+    def fill(self, state: State, load: Load) -> None:
         store, turn = own_store(load), threading.Lock()
         buffers = () if store else load.buffers()
         if not store and len(buffers) != len(self.contents):
@@ -99,12 +105,13 @@ class Saved:
             else:
                 contents.copy(buffers[place], start, data)
 
+        condition.note_mixed(state)
         contents.stream(self.contents, take)
         parts.finish(load, self.description)
 
     def load_into(self, state: State) -> None:
         """And then compares what the program really holds with what was saved."""
-        self.fill(state.load(self.description))
+        self.fill(state, state.load(self.description))
         capture = state.capture()
         held = capture.describe().tensors
         saved = dict(zip(self.description.tensors, self.contents, strict=True))
@@ -147,6 +154,7 @@ def restore(state: State, saved: Saved) -> None:
             saved.load_into(state)
     except LayoutMismatch as error:
         raise CheckpointMismatch(error.tensor, error.ours, error.theirs) from None
+    condition.note_whole(state)
 
 
 def register(owner: Resumable) -> None:

@@ -93,7 +93,12 @@ class Tree:
         """Nothing tells a setting from a value that training has made, except in a sampler."""
         values = self._replicated.resumed(saved.description.values)
         description = msgspec.structs.replace(saved.description, values=values)
-        dataclasses.replace(saved, description=description).load_into(self)
+        dataclasses.replace(saved.safe_for(self), description=description).load_into(self)
+
+    def memory_owners(self) -> list[object]:
+        with contextlib.suppress(UnsupportedValue):
+            return [*self._replicated.last_seen().arrays.values()]
+        return []
 
     def prepare(self) -> tuple[Tensor, ...]:
         """Called as a run is founded, and while a pull waits for its first answer.
@@ -181,9 +186,12 @@ class _Root:
             if not self._turnover.may_keep(whole):
                 self._flat = None
 
+    def last_seen(self) -> Flat:
+        return self._flat or self.flatten()
+
     def begin(self) -> Flat:
         """The tree as it was last seen. The first call notes that it began so."""
-        flat = self._flat or self.flatten()
+        flat = self.last_seen()
         if not self._origin:
             now = self.placement(flat).origin
             left, birth = _began_as.get(id(self._root), (b"", self._birth))

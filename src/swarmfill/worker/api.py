@@ -23,7 +23,7 @@ from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.ops.handover import Note
-from swarmfill.state import restoring
+from swarmfill.state import condition, restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
 from swarmfill.state.tree import Tree
@@ -390,6 +390,7 @@ def found(
         )
     length_bytes = None if length is None else gradients.require_length("length", length, reduction)
     source = _as_state(state, seeded, parts, touches)
+    condition.require_whole(source)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
     state_bytes = source.capture().describe().nbytes
@@ -478,6 +479,7 @@ def _enter(
     engine = _start(Engine(state, _announced(state, apply), config, on_progress), on_start)
     engine.run(engine.life.join(standby))
     engine.finish_join()
+    condition.note_whole(state)
     return engine
 
 

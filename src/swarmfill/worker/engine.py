@@ -25,6 +25,7 @@ from swarmfill.errors import (
 from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
+from swarmfill.state import condition
 from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
@@ -151,6 +152,7 @@ class Engine:
             self.rescue = rescue.Rescue(self._saver, self.notice, lambda: self.life.standing)
             stack.callback(self.rescue.close)
             self._exit = stack.pop_all()
+        condition.note_opened(state)
 
     def run(self, flow: Flow[T], pauses: bool = False) -> T:
         """Any exception but `Paused` may leave the state between steps, so it ends the worker."""
@@ -235,6 +237,7 @@ class Engine:
                 self._keep_damaged_parts()
             if isinstance(self._state, Tree):
                 self._state.release()
+            condition.note_closed(self._state, bool(self.life.run))
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
             del self._state, self._apply, self._on_progress
             self.means, self.on_revert = Means(), None

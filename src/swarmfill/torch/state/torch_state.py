@@ -15,7 +15,7 @@ from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.roots import Seals
-from swarmfill.state import placement
+from swarmfill.state import condition, placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts, Touches
 from swarmfill.state.placement import Place, Placement, Places, Plan
@@ -174,7 +174,12 @@ class TorchState:
         """Takes the checkpoint's state, and this program's settings where it has changed them."""
         self.around_restore(functools.partial(self._restore, saved))
 
+    def memory_owners(self) -> list[object]:
+        """Not the tensors, since PyTorch cannot swap one that has a weak reference."""
+        return [self, *self._modules.values()]
+
     def _restore(self, saved: Saved) -> None:
+        saved = saved.safe_for(self)
         ours = self.capture().describe()
         self._last = None
         with _well_formed():
@@ -195,7 +200,7 @@ class TorchState:
             if self._after_restore:
                 self._after_restore(saved.step, plan.settings)
 
-        rewritten.fill(self._load(rewritten.description, resume))
+        rewritten.fill(self, self._load(rewritten.description, resume))
 
     def _load(self, description: Description, resume: Callable[[], None] | None) -> Load:
         """A restore, which has no group whose bits it must match, ends with `resume`."""
@@ -235,6 +240,7 @@ class TorchState:
 
     def begin_run(self) -> None:
         """Called as a run is founded from this state."""
+        condition.require_whole(self)
         self.require_values()
         self.buffers.keep()
         self.buffers.has_run = True

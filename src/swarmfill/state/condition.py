@@ -1,0 +1,58 @@
+"""What this process knows of a state's memory: it has been in a run, or it is partly restored.
+
+A program may wrap the same arrays or model anew, so the marks are on those objects.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from weakref import WeakValueDictionary
+
+from swarmfill.errors import ConfigError
+
+_Marks = WeakValueDictionary[int, object]
+_in_use, _were_in_a_run, _mixed = _Marks(), _Marks(), _Marks()
+
+
+def note_opened(state: object) -> None:
+    """A worker has been started on it."""
+    _mark(_in_use, [state])
+
+
+def note_closed(state: object, was_in_a_run: bool) -> None:
+    _in_use.pop(id(state), None)
+    if was_in_a_run:
+        _mark(_were_in_a_run, _owners(state))
+
+
+def may_be_last_copy(state: object) -> bool:
+    states = [each() for each in _in_use.valuerefs()]
+    used = {id(owner) for each in states for owner in _owners(each)}
+    return any(id(each) in used or id(each) in _were_in_a_run for each in _owners(state))
+
+
+def note_mixed(state: object) -> None:
+    _mark(_mixed, _owners(state))
+
+
+def note_whole(state: object) -> None:
+    for each in _owners(state) if _mixed else ():
+        _mixed.pop(id(each), None)
+
+
+def require_whole(state: object) -> None:
+    if _mixed and any(id(each) in _mixed for each in _owners(state)):
+        raise ConfigError(
+            "Cannot found a run: a restore that failed has left the state partly loaded. Restore "
+            "it again, or build it anew."
+        )
+
+
+def _owners(state: object) -> list[object]:
+    return getattr(state, "memory_owners", lambda: [state])()
+
+
+def _mark(marks: _Marks, objects: list[object]) -> None:
+    for each in objects:
+        with contextlib.suppress(TypeError):  # A class with `__slots__` takes no weak reference.
+            marks[id(each)] = each
