@@ -18,6 +18,7 @@ An upgrade or a new setting meant stopping every lab by hand, pulling a checkpoi
 - **`handover_folder` has no default.** With the working directory as one, a group of containers without volumes would all have saved, exited, and lost the run.
 - **A worker that cannot save does not exit,** since the others may have failed in the same way.
 - **The founder marks its note before it founds.** A crash just then needs `take-over`. Marking it afterwards could start two histories.
+- **`recover` does not end a handover unless it is told to.** A minority cannot tell whether the others died in the drain or finished it. Refusing always would leave no way on from the first case, so the operator declares it.
 - **A joiner first waits for a run with another id.** Members of the old run may still be saving, and a join that reached one would be refused for its release or its settings.
 - **A restore keeps the count of syncs, and shifts the schedule.** Deriving a new count from the inner step would have moved that step by up to a stride.
 - **A new part has carried a batch only if every old part under it had.** Masks by ranges of parameters would be exact, but would burden every sync for a rare event. After a drain there are no such batches, unless a worker has just died.

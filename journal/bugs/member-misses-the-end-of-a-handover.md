@@ -1,13 +1,19 @@
 # A member that misses the end of a handover stays in the old run
 
-Subject: Operators. Rank 3. Open.
+Subject: Operators. Rank 3. Limit.
 
 **Found by.** An independent test, by a model.
 
-**How it showed.** One of three workers was paused for 12 s during the drain. The others saved and went on. It never exited, and its log said that only `swarmfill recover` helps. That command would start a second run wherever it cannot hear the new one, as under another release.
+**How it showed.** One of three workers was paused for 12 s during the drain. The others saved and went on. It never exited, and its log said that only `swarmfill recover` helps. That command started a second run wherever it could not hear the new one, as under another release.
 
 **Cause.** Everybody who holds the last record exits within seconds, so a latecomer sees only a lost majority.
 
-**So far.** A member that has heard of the handover now says to restart it, and warns against `recover`. One that was cut off earlier gives the usual advice. To make both exit, the next run's workers would have to tell them of the end, in a message that every release understands.
+**The safe end.** It stays stopped with its state until it is restarted. It must not exit, since it would see the same if the others had died and its copy were the last. `recover` now refuses on each of three facts:
 
-**Tests.** `tests/lab/simulator/test_handover.py`.
+- A survivor has heard of the handover. `--cancel-handover` declares that nobody has finished it.
+- The command's `handover_folder` holds the note of that run's end.
+- A missing member's address answers under another release.
+
+A lab that was cut off before the handover began, and still is, has no such fact. `recover` there is as wrong as in any other partition.
+
+**Tests.** `tests/lab/simulator/test_handover.py`, `tests/cli/test_handover.py`.

@@ -1,5 +1,6 @@
 """An operator hands a run of real processes over to a build whose protocols differ."""
 
+import asyncio
 import dataclasses
 import json
 import re
@@ -9,6 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -16,7 +18,13 @@ from click.testing import CliRunner
 import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.cli import main
+from swarmfill.group.events import Handover
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import wire
+from swarmfill.ops.handover import Note, write_note
+from tests.cli.site import eventually
 from tests.ports import free_address
 
 NAMES = "a", "b", "c"
@@ -39,6 +47,7 @@ else:
     worker = swarmfill.standby(state, apply, config).wait() if os.path.exists("spare") else None
     worker = worker or swarmfill.join(state, apply, config)
 with worker:
+    worker._engine.life.drains = os.path.exists("drains")
     moved = worker.report.wire_bytes if worker.report else "founder"
     logging.info("entered: %d %d %s", Service.GROUP.value[2], worker.step, moved)
     while True:
@@ -139,6 +148,52 @@ def test_another_worker_takes_over_from_a_lost_founder_and_goes_back(run, next_r
     run.logged(founder, "trains with 3")
 
 
+def start_voters(site):
+    """Gives the run's id."""
+    start(site, *NAMES)
+    for name in NAMES:
+        site.logged(name, "trains with 3")
+    eventually(lambda: site.members("c", "voter") == [True] * 3)
+    return site.status("c")["group"]["run"]
+
+
+def await_stop(site, name):
+    eventually(lambda: site.status(name)["group"]["stall_cause"] in STOPPED_FOR_GOOD)
+
+
+def test_a_member_that_never_heard_of_it_is_not_recovered_against_its_signs(run, next_release):
+    """To such a member, the others seem to have died."""
+    old = start_voters(run)
+    run.kill("a", "b")
+    await_stop(run, "c")
+    (folder := run.folder / "kept/worker-a").mkdir(parents=True)
+    write_note(folder, Note("copy", old, 99, "a", (), 3, 8, "mean", trained=True))
+    (settings := run.folder / "worker.toml").write_text('handover_folder = "kept"')
+    assert "has been handed over" in run.run("recover", "c", "-y", f"--config={settings}").output
+    run.python = next_release
+    (run.folder / "a/found").touch()
+    start(run, "a")
+    eventually(lambda: "another release" in run.run("status", "a").output)
+    assert "now runs another release" in run.run("recover", "c", "--yes").output
+    assert run.status("c")["group"]["run"] == old
+
+
+def test_a_recovery_ends_a_handover_only_if_it_is_told_to(run):
+    for name in NAMES:
+        (run.folder / name / "drains").touch()
+    request = wire.HandOver(start_voters(run), Handover(("a",), 600, 0))
+    operator = Credentials.load(run.folder / "operator")
+    asking = wire.ask_all([run.addresses["a"]], operator, request, wire.Ended, 600)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(asyncio.run, asking)
+        run.logged("c", "has asked for a handover")
+        run.kill("a", "b")
+    await_stop(run, "c")
+    assert "may have finished" in run.run("recover", "c", "--yes").output
+    assert run.run("recover", "c", "--yes", "--cancel-handover").exit_code == 0
+    run.logged("c", "(?s)Starting a new run.*trains with 1")
+
+
 def test_a_worker_that_could_not_save_is_named_and_nothing_stops(run):
     start(run, "a", "c")
     start(run, "b", handover_folder="")
@@ -221,3 +276,42 @@ def test_a_note_gives_way_to_a_later_state(tmp_path):
     for config in pair.founder, pair.other:
         with swarmfill.found(pair.state(), id, config, step=pair.step + 9) as worker:
             assert worker.step == pair.step + 9
+
+
+def take_over(pair, shares_folder):
+    """Gives the settings of the lost founder."""
+    kept, lost = pair.founder.handover_folder, pair.founder
+    if not shares_folder:
+        lost = dataclasses.replace(lost, handover_folder=shutil.copytree(kept, f"{kept}-lost"))
+    env = {"SWARMFILL_CREDENTIALS": pair.other.credentials, "SWARMFILL_HANDOVER_FOLDER": kept}
+    result = CliRunner().invoke(main, ["take-over", "-y"], env={k: str(env[k]) for k in env})
+    assert result.exit_code == 0, result.output
+    return lost
+
+
+UNTOLD = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/lost-founder-founds-after-a-take-over.md",
+)
+
+
+@pytest.mark.parametrize("shares_folder", [True, pytest.param(False, marks=UNTOLD)])
+def test_a_lost_founder_does_not_found_while_the_next_run_is_down(tmp_path, shares_folder):
+    lost = take_over(pair := Pair(tmp_path), shares_folder)
+    with swarmfill.join(pair.state(), id, pair.other) as heir:
+        heir.commit(np.ones(1))
+    with pytest.raises(swarmfill.JoinRefused):
+        swarmfill.join(pair.state(), id, lost).close()
+
+
+def test_a_lost_founder_yields_to_a_next_run_that_has_lost_its_majority(tmp_path, monkeypatch):
+    async def stopped(*arguments, ask=wire.ask, replace=msgspec.structs.replace):
+        status = await ask(*arguments[:4], 120)
+        return replace(status, group=replace(status.group, stall_cause="majority"))
+
+    lost = take_over(pair := Pair(tmp_path), shares_folder=False)
+    with swarmfill.join(pair.state(), id, pair.other):
+        monkeypatch.setattr(wire, "ask", stopped)
+        with pytest.raises(swarmfill.JoinRefused):
+            swarmfill.join(pair.state(), id, lost).close()

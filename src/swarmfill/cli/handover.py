@@ -17,7 +17,7 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.handover import folder_of, read_note, successors, write_note
+from swarmfill.ops.handover import folder_of, notes_of, read_note, successors, write_note
 from swarmfill.ops.survey import survey
 from swarmfill.state.restoring import Preferences
 
@@ -149,10 +149,14 @@ def take_over(path: str | None, yes: bool) -> None:
     if not note.trained:
         raise ConfigError(f"{name} was only a standby or a holder. Choose a worker that trained.")
     checkpoint.read(folder / note.file, "take over from")
-    if members := asyncio.run(successors([*note.addresses, *config.neighbors], credentials, note)):
+    addresses = [*note.addresses, *config.neighbors]
+    if members := asyncio.run(successors(addresses, credentials, note, live=False)):
         raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
     if not yes:
         click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
+    for other, theirs in notes_of(config, note.run).items():
+        if theirs.pending and other == folder_of(config, theirs.founder):
+            write_note(other, replace(theirs, founder=name))
     write_note(folder, replace(note, founder=name, pending=True))
     click.echo(f"Start {name} again, and it founds the run from step {note.step}.")
     click.echo(f"Unless it is one of {', '.join(note.addresses)}, add it to the others' neighbors.")

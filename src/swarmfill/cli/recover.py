@@ -9,8 +9,13 @@ import click
 
 from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
+from swarmfill.errors import SwarmfillError
+from swarmfill.group.events import Stage
+from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import OtherRelease
 from swarmfill.ops import wire
+from swarmfill.ops.handover import notes_of
 from swarmfill.ops.survey import choose_origin, require_stopped, reserve, survey
 from swarmfill.ops.trust import exchange
 
@@ -19,7 +24,13 @@ from swarmfill.ops.trust import exchange
 @talks_to_group
 @click.option("-y", "--yes", is_flag=True, help="Do not ask: the missing members are gone.")
 @click.option("--from", "wanted", metavar="NAME", help="Start from this survivor's state.")
-def recover(config: Config, yes: bool, wanted: str | None) -> None:
+@click.option(
+    "--cancel-handover",
+    "ends_handover",
+    is_flag=True,
+    help="The run stopped in a handover, and no worker has saved its copy.",
+)
+def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) -> None:
     """Restart a stopped run from the newest state that its survivors agree on.
 
     The other survivors join the new run by themselves, and the old run can never rejoin it. Make
@@ -27,12 +38,16 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     """
     credentials = Credentials.load(config.credentials)
     asyncio.run(exchange(config.neighbors, credentials))
-    found = asyncio.run(survey(config.neighbors, credentials))
+    errors: dict[str, SwarmfillError] = {}
+    found = asyncio.run(survey(config.neighbors, credentials, errors))
     origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))
     address = _address_of(origin.name, survivors)
     best = survivors[address].group
     names = sorted({status.name for status in survivors.values()})
     missing = [member.name for member in best.members if member.name not in names]
+    stage = max(each.group.handover for each in survivors.values())
+    require_no_handover(Stage.ENDED if notes_of(config, best.run) else stage, ends_handover)
+    _require_one_release([x.address for x in best.members if x.name in missing], errors)
     click.echo(f"Stopped: {best.stalled}")
     click.echo(f"Survivors: {', '.join(names)}")
     click.echo(f"Missing: {', '.join(missing) or 'nobody'}")
@@ -48,7 +63,7 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     del others[best.name]
     asyncio.run(reserve(survivors, credentials, origin))
     asyncio.run(exchange(list(survivors), credentials))  # Some may have missed a revocation.
-    request = wire.Recover(best.run, tuple(others.values()))
+    request = wire.Recover(best.run, tuple(others.values()), ends_handover)
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
     # Until they hear of it, those that find each other would go on with the old run.
@@ -61,6 +76,17 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
         click.echo(
             f"{name} is in the old run until {now.name} can move it: {untold[name]}", err=True
         )
+
+
+def _require_one_release(missing: list[str], errors: Mapping[str, SwarmfillError]) -> None:
+    """Survivors that were cut off know of no handover, and cannot ask the run that followed it."""
+    for address in missing:
+        if isinstance(errors.get(address), OtherRelease):
+            raise SwarmfillError(
+                f"The missing member at {address} now runs another release, so the run may have "
+                "gone on there. If so, restart the survivors under that release. If not, stop "
+                "that worker and try again. Nothing was changed."
+            )
 
 
 def _address_of(name: str, found: Mapping[str, wire.Status]) -> str:

@@ -208,7 +208,7 @@ class Admin:
                 return wire.Refused("its run is no longer stopped, so nothing was changed.")
             self._group.reserve(now.name)
             log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
-            self._group.recover(request.survivors)
+            self._group.recover(request.survivors, request.ends_handover)
         if isinstance(request, wire.Move):
             self._group.move(request.former, request.address, request.run, request.step)
         return self.status()

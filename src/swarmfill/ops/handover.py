@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import logging
 import os
@@ -64,6 +65,18 @@ def read_note(folder: Path) -> Note | None:
         ) from None
 
 
+def notes_of(config: Config, run: str) -> dict[Path, Note]:
+    """By folder, the notes of that run's end from all workers that share this `handover_folder`."""
+    if config.handover_folder is None:
+        return {}
+    notes = {}
+    for folder in Path(config.handover_folder).absolute().glob("worker-*"):
+        with contextlib.suppress(ConfigError):  # Another's damaged note must not stop a recovery.
+            if (note := read_note(folder)) and note.run == run:
+                notes[folder] = note
+    return notes
+
+
 def write_note(folder: Path, note: Note) -> None:
     draft = folder / f"{_NOTE}.partial"
     with draft.open("wb") as file:
@@ -100,14 +113,20 @@ def _warn_of_stranger(name: str, run: str, step: int) -> None:
     )
 
 
-async def successors(addresses: Sequence[str], credentials: Credentials, note: Note) -> list[str]:
-    """Some members of a live run that has gone on from the note's, as soon as any answers."""
+async def successors(
+    addresses: Sequence[str], credentials: Credentials, note: Note, live: bool
+) -> list[str]:
+    """Some members of a run that has gone on from the note's, as soon as any answers.
+
+    A joiner needs a `live` one. A founder must also yield to one that has lost its majority.
+    """
 
     async def ask(address: str) -> list[str]:
         question = wire.AskStatus()
         answers, _ = await wire.ask_all([address], credentials, question, wire.Status, _PATIENCE_S)
         for group in (each.group for each in answers.values()):
-            if not group.member or group.run == note.run or group.stall_cause in STOPPED_FOR_GOOD:
+            can_be_joined = group.member and group.stall_cause not in STOPPED_FOR_GOOD
+            if group.run in ("", note.run) or (live and not can_be_joined):
                 continue
             # Related runs share the second half of their ids.
             if group.run[16:] != note.run[16:] or group.first_step < note.step:

@@ -23,10 +23,15 @@ _EXAMINATION_S = 300.0
 """Hashing a large state on a slow device takes this long at the very most."""
 
 
-async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
+async def survey(
+    addresses: Sequence[str],
+    credentials: Credentials,
+    failures: dict[str, SwarmfillError] | None = None,
+) -> dict[str, Status]:
     """Everyone who answers, by address: those given, and each member or standby that they name.
 
     The revoked are left out. With most of the votes, they may be training on among themselves.
+    `failures` gets the error of each address that gave no answer.
     """
     revoked: set[str] = set()
     found: dict[str, Status] = {}
@@ -36,6 +41,8 @@ async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str
         answers, errors = await ask_all(waiting, credentials, AskStatus(), Status)
         if not found and not answers:
             raise errors[waiting[0]]
+        if failures is not None:
+            failures |= errors
         asked.update(waiting)
         found |= answers
         revoked.update(*(status.revoked for status in answers.values()))

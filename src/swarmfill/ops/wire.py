@@ -87,6 +87,7 @@ class Recover(Message, frozen=True):
 
     run: str
     survivors: tuple[str, ...]
+    ends_handover: bool = False
 
 
 class Move(Message, frozen=True):

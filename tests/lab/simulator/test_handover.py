@@ -134,7 +134,23 @@ def test_a_member_that_has_missed_the_end_is_not_advised_to_recover(saved):
     assert "a second run" in paused_through_the_end(saved).node.beats.stalls.current.reason
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/member-misses-the-end-of-a-handover.md")
+def test_a_handover_whose_majority_has_died_can_be_cancelled(saved):
+    world = group("aaa")
+    take_steps(world, 6)
+    for worker in world.live():
+        worker.life.drains = True
+    ask(world, "w0")
+    world.timeline.run(1)
+    for name in "w0", "w1":
+        world.kill(name)
+    world.timeline.run(30)
+    node, now = world.workers["w2"].node, world.workers["w2"].sidecar.now
+    with pytest.raises(SwarmfillError, match="--cancel-handover"):
+        node.recover([], now)
+    node.recover([], now, ends_handover=True)
+    assert node.view.formers and node.view.stage is Stage.NONE
+
+
 def test_a_member_that_has_missed_the_end_cannot_start_a_second_run(saved):
     worker = paused_through_the_end(saved)
     with pytest.raises(SwarmfillError):

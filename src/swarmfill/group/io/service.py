@@ -221,10 +221,10 @@ class GroupService:
         self._turns.finish()
         self._node.succession.reserve(origin, differing)
 
-    def recover(self, survivors: Sequence[str]) -> None:
+    def recover(self, survivors: Sequence[str], ends_handover: bool = False) -> None:
         """Raises `SwarmfillError` if this worker cannot be the start of a new run."""
         self._turns.finish()
-        self._node.recover(list(survivors), time.monotonic())
+        self._node.recover(list(survivors), time.monotonic(), ends_handover)
         self._poll()
 
     @property

@@ -39,6 +39,7 @@ from swarmfill.group.paxos import asides, recovery
 from swarmfill.group.paxos.acceptor import Replica
 from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.instance import Paxos
+from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.roots import Lineage, Table
 
 _Said = TypeVar("_Said", events.Contribute, events.Testimony)
@@ -301,12 +302,11 @@ class Node:
             self._aliases[dialled] = advertised
         self.context.peers.table.pop(dialled, None)
 
-    def recover(self, survivors: list[str], now: float) -> None:
+    def recover(self, survivors: list[str], now: float, ends_handover: bool = False) -> None:
         """Starts a new run from this worker's last step. The old one can never rejoin it."""
         context, old = self.context, self.last_view
         context.clock.advance(now)
-        if old and old.stage is events.Stage.ENDED:
-            raise SwarmfillError("Cannot recover a run that has been handed over.")
+        require_no_handover(old.stage if old else events.Stage.NONE, ends_handover)
         following = self.view and (
             context.testimony or (self.member and not self._trainer.repairing)
         )

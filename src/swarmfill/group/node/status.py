@@ -7,7 +7,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from swarmfill.group.events import Cause, Stalled
+from swarmfill.group.events import Cause, Stage, Stalled
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.members.chronicle import Departure, Reason
@@ -102,6 +102,7 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """This worker's, up and down."""
     first_step: int = 0
     """The step at which the run was founded or recovered."""
+    handover: Stage = Stage.NONE
 
     def with_lagging(self, names: Collection[str]) -> GroupStatus:
         replace = msgspec.structs.replace
@@ -168,6 +169,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         member=context.member,
         step=view.step,
         first_step=view.first_step,
+        handover=view.stage,
         index=view.index,
         members=members,
         proposer=replica.leader,

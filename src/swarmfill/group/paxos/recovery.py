@@ -10,7 +10,7 @@ from typing import NamedTuple
 from swarmfill import roots
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.context import Context
-from swarmfill.group.events import Cause
+from swarmfill.group.events import Cause, Stage
 from swarmfill.group.log.records import Former, View
 from swarmfill.group.messages import Envelope, Moved, Send
 from swarmfill.roots import Claim, Lineage
@@ -89,6 +89,21 @@ def require_stopped(survivors: Sequence[Survivor]) -> None:
         raise SwarmfillError(
             f"{' and '.join(runs.values())} are in different runs. Stop the workers of the one "
             "that you give up, and try again. Nothing was changed."
+        )
+
+
+def require_no_handover(stage: Stage, ends_handover: bool) -> None:
+    """The missing majority may have finished a handover, and only an operator can find that out."""
+    if stage is Stage.ENDED:
+        raise SwarmfillError(
+            "Cannot recover a run that has been handed over. Restart its workers, and they join "
+            "the next run."
+        )
+    if stage is not Stage.NONE and not ends_handover:
+        raise SwarmfillError(
+            "The run stopped in a handover, which the missing members may have finished. If any "
+            "has saved its copy, restart the survivors. If none has, add `--cancel-handover`. "
+            "Nothing was changed."
         )
 
 

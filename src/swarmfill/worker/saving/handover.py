@@ -116,7 +116,7 @@ def resume(config: Config, ways: Ways) -> Any:
         if (
             ways.found
             and note.founder == credentials.name
-            and not _ask(addresses, credentials, note)
+            and not _ask(addresses, credentials, note, live=False)
         ):
             entered = _found(config, folder, note, ways)
             return _Promoted(entered) if ways.standby else entered
@@ -166,10 +166,10 @@ def _await_run(
 ) -> list[str]:
     """Members of the old run may still answer, and a join must not reach those."""
     began = said_at = time.monotonic()
-    while not (members := _ask(addresses, credentials, note)):
+    while not (members := _ask(addresses, credentials, note, live=True)):
         missing = (
-            f"{note.founder or 'the founder'} has no run after the handover, or is of another "
-            "release. If it is lost, name another founder with `swarmfill take-over`"
+            f"{note.founder or 'the founder'} has no live run after the handover, or is of "
+            "another release. If it is lost, name another founder with `swarmfill take-over`"
         )
         if (now := time.monotonic()) - began >= wait_s:
             raise NoRunFound(missing)
@@ -180,9 +180,9 @@ def _await_run(
     return members
 
 
-def _ask(addresses: Sequence[str], credentials: Credentials, note: Note) -> list[str]:
+def _ask(addresses: Sequence[str], credentials: Credentials, note: Note, live: bool) -> list[str]:
     with ThreadPoolExecutor(1) as thread:  # The caller's own may be running an event loop.
-        return thread.submit(asyncio.run, successors(addresses, credentials, note)).result()
+        return thread.submit(asyncio.run, successors(addresses, credentials, note, live)).result()
 
 
 class _Promoted:
