@@ -116,7 +116,7 @@ def in_background(work, *arguments):
 
 def send(source, target):
     capture = source.capture()
-    Saved(capture.describe(), capture.buffers(), 0).fill(target, target.load(capture.describe()))
+    Saved(capture.describe(), capture.buffers(), 0).fill(target.load(capture.describe()))
 
 
 def replicated(state):

@@ -92,7 +92,7 @@ class Saved:
             return replace(self, contents=contents.in_memory(self.contents))
         return self
 
-    def fill(self, state: State, load: Load) -> None:
+    def fill(self, load: Load) -> None:
         store, turn = own_store(load), threading.Lock()
         buffers = () if store else load.buffers()
         if not store and len(buffers) != len(self.contents):
@@ -105,13 +105,14 @@ class Saved:
             else:
                 contents.copy(buffers[place], start, data)
 
-        condition.note_mixed(state)
         contents.stream(self.contents, take)
         parts.finish(load, self.description)
 
     def load_into(self, state: State) -> None:
         """And then compares what the program really holds with what was saved."""
-        self.fill(state, state.load(self.description))
+        load = state.load(self.description)
+        condition.note_mixed(state)
+        self.fill(load)
         capture = state.capture()
         held = capture.describe().tensors
         saved = dict(zip(self.description.tensors, self.contents, strict=True))

@@ -200,7 +200,9 @@ class TorchState:
             if self._after_restore:
                 self._after_restore(saved.step, plan.settings)
 
-        rewritten.fill(self, self._load(rewritten.description, resume))
+        load = self._load(rewritten.description, resume)
+        condition.note_mixed(self)
+        rewritten.fill(load)
 
     def _load(self, description: Description, resume: Callable[[], None] | None) -> Load:
         """A restore, which has no group whose bits it must match, ends with `resume`."""
