@@ -16,7 +16,7 @@ from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
 from swarmfill.group.events import VALUE_BITS
 from swarmfill.group.exchange import Exchange
-from swarmfill.group.io.link_meter import LinkMeter
+from swarmfill.group.io.link_meter import KEEPING_UP, LinkMeter
 from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
 from swarmfill.group.log.records import Member
 from swarmfill.net.frames import allocate
@@ -24,7 +24,7 @@ from swarmfill.net.frames import allocate
 _FAR_S = 0.08
 _BURST, _HOP_S = 6, 0.03
 """Far streams may send at so many times the needed rate, or one stripe in this time."""
-_STEADY, _KEEPING_UP = 1.7, 0.85
+_STEADY = 1.7
 """While sums overlap, all streams are paced at so many times the needed rate. At 2.5 the slower
 links lose half of their packets, and at 1.3 the group hardly catches up."""
 _WINDOW_S = 0.6
@@ -118,7 +118,7 @@ class Job:
         """
         rate, (up_s, down_s) = self.meter.rate, self.meter.seconds_for(len(self.update))
         allowed_rate = sum(each.most_rate for each in self.outbound.values())
-        if not (self.is_paced and allowed_rate) or (up_s and rate < _KEEPING_UP * allowed_rate):
+        if not (self.is_paced and allowed_rate) or (up_s and rate < KEEPING_UP * allowed_rate):
             return rate, (up_s, down_s)
         owns = self.exchange.me.name in self.exchange.owners
         return int(max(4 * _STEADY * needed_rate, allowed_rate)) if owns else 0, (0.0, down_s)

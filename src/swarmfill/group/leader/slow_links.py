@@ -6,6 +6,7 @@ does. After its rest it is tried in another sum. See journal/slow-members.md.
 
 from __future__ import annotations
 
+import math
 import statistics
 from collections.abc import Collection
 
@@ -233,7 +234,10 @@ class SlowLinks:
         found, plan = self._outliers(up) or self._outliers(down), round.attempts.plan
         for cell in stripes.layout(self._context.view, plan).cells if found and plan else ():
             for name in found.keys() & cell.members:
-                if found[name][0] < _SLOWER * _owners_s(cell, name, up):
+                # Owners that hold one member up do the same to the others that own nothing.
+                fellows_s = (up.get(each, 0.0) for each in cell.others if each != name)
+                explained_s = min(_owners_s(cell, name, up), max(fellows_s, default=math.inf))
+                if found[name][0] < _SLOWER * explained_s:
                     del found[name]
         return found
 
