@@ -409,6 +409,8 @@ class Inquire(Message, frozen=True):
     """How many have been asked before."""
     asker: Text = ""
     """The address that it came from, if the sender only passes it on."""
+    extra: bool = False
+    """It is not this juror's turn, so it answers only if it has a root to give."""
 
 
 class Attest(Message, frozen=True):
@@ -497,6 +499,7 @@ class Examine(msgspec.Struct, frozen=True):
     step: int
     via: str
     asker: str
+    extra: bool = False
 
 
 class Disconnect(msgspec.Struct, frozen=True):

@@ -242,6 +242,36 @@ def test_a_join_does_not_wait_for_a_second_juror_that_cannot_say():
     assert world.workers["out"].join_s
 
 
+def outsider_pulls_from_a_flipped_gateway(seed):
+    hidden = [Host(f"w{number}", nat="A") for number in range(3, 9)]
+    world = group([*LAB, *hidden], seed, **unsealed(20.0))
+    take_steps(world, 3)
+    world.timeline.run(1)
+    flip(world, "w0")
+    outsider = world.join(Host("out"), ("w0",))
+    return world, outsider
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("dead", [3, 7])
+def test_jurors_that_died_silently_do_not_use_up_a_joiners_turns(dead, seed):
+    world, outsider = outsider_pulls_from_a_flipped_gateway(seed)
+    run_briskly_until(world, lambda: outsider.life.pulls)
+    for name in view(world).jurors[1 : 1 + dead]:
+        world.kill(name, silent=True)
+    run_briskly_until(world, lambda: outsider.life.is_verified)
+    assert outsider.corrupt and outsider.life.credence.disputes
+
+
+def test_jurors_that_cannot_say_do_not_end_the_wait_for_one_that_can():
+    world, outsider = outsider_pulls_from_a_flipped_gateway(0)
+    jurors = view(world).jurors
+    for name in jurors[1:3] + jurors[4:]:
+        world.workers[name].sidecar.donor._server.examine = lambda answer, _: answer(None)
+    run_briskly_until(world, lambda: outsider.life.is_verified)
+    assert outsider.corrupt and outsider.life.credence.disputes
+
+
 def test_no_turn_is_lost_when_the_jury_has_shrunk_since_the_last():
     world = group([*LAB, *(Host(f"w{number}", nat="A") for number in (3, 4))])
     take_steps(world, 6)

@@ -14,6 +14,8 @@ from swarmfill.group.failure_detector import Peer
 from swarmfill.group.messages import Attest, Examine, Inquire
 
 _SENIORS = 3
+_LAST_TURN = 2
+"""A joiner asks three times, and counts from zero."""
 
 
 def ask(context: Context, wish: events.AskSecond) -> None:
@@ -40,14 +42,27 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
         context.outputs.append(events.Seconded(body.step, body.root))
     elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
         context.send(context.peer(name), replace(body, asker=peer.address))
+        if body.turn == _LAST_TURN:
+            _ask_the_rest(context, peer, body, name)
     elif name and _may_vouch(context):
-        context.outputs.append(Examine(body.step, peer.address, body.asker))
-    else:
+        context.outputs.append(Examine(body.step, peer.address, body.asker, body.extra))
+    elif not body.extra:
         context.send(peer, Attest(body.step, b"", body.asker))
 
 
 def answer(context: Context, asked: Examine, held: tuple[int, bytes] | None) -> None:
-    context.send(context.peers.at(asked.via), Attest(*held or (asked.step, b""), asked.asker))
+    if held or not asked.extra:
+        context.send(context.peers.at(asked.via), Attest(*held or (asked.step, b""), asked.asker))
+
+
+def _ask_the_rest(context: Context, peer: Peer, question: Inquire, asked: str) -> None:
+    """Nobody can tell which jurors have just died, so the last turn goes to all of them.
+
+    They do not decline aloud, because the joiner stops waiting after one refusal for each turn.
+    """
+    for name in context.view.jurors:
+        if name not in (question.donor, peer.name, context.me.name, asked):
+            context.send(context.peer(name), replace(question, asker=peer.address, extra=True))
 
 
 def _may_vouch(context: Context) -> bool:
