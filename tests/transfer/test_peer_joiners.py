@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, StateReader
-from swarmfill.transfer.fetch.swarm import SwarmPlanner
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, same
 from tests.transfer.streams import wait_until
@@ -24,8 +23,6 @@ def test_two_joiners_of_a_slow_donor_serve_each_other_and_then_let_go(rig, monke
         publish(state_reader, step, capture, *rest)
 
     monkeypatch.setattr(StateReader, "publish", watched)
-    # A pause could make a peer's first shards look slow, and an idle peer is not measured again.
-    monkeypatch.setattr(SwarmPlanner, "_is_too_slow", lambda *_: False)
     request.addfinalizer(gc.enable)
     gc.disable()
 

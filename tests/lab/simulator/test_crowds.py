@@ -116,6 +116,16 @@ def test_joiners_serve_each_other_when_their_donor_is_slow(parts):
     assert world.checker.parts.relayed and all(each.life.pulls == 1 for each in joiners)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_two_joiners_of_a_whole_state_take_much_of_it_from_each_other(seed):
+    world = group("a", seed, shared_uplink=True, transfer_s=3.2, step_s=20.0)
+    next_step(world)
+    first, second = (world.join(Host(name)).pulls for name in ("j0", "j1"))
+    world.run_until(lambda: first.pulled and second.pulled, "they did not pull")
+    passed_bytes = first.pulled.bytes_by_source["j1"] + second.pulled.bytes_by_source["j0"]
+    assert passed_bytes > 0.5 * world.job.state_bytes
+
+
 def test_a_slow_donor_also_names_the_joiners_that_are_done(monkeypatch):
     world, sources, pulled = slow_donor(PARTS), [], Account.pulled
 
