@@ -22,7 +22,8 @@ typedef struct {
 static void *work(void *argument) {
     Scan *self = argument;
     const Job *job = self->jobs;
-    _Alignas(64) uint8_t scratch[BLOCK_BYTES], packed[PACKING_ROOM];
+    /* The main thread only hashes. Its stack cannot grow past 128 KiB while address space is short. */
+    _Alignas(64) uint8_t scratch[BLOCK_BYTES], packed[self->packed_sizes ? PACKING_ROOM : 1];
     for (size_t start; (start = atomic_fetch_add(&self->next, BATCH_BLOCKS)) < self->blocks;) {
         for (size_t at = start; at < LESSER(start + BATCH_BLOCKS, self->blocks); at++) {
             while (at >= job[1].first) job++;
