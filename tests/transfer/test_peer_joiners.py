@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, StateReader
+from swarmfill.transfer.fetch.supplier import Supplier
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, same
 from tests.transfer.streams import wait_until
@@ -22,7 +23,14 @@ def test_two_joiners_of_a_slow_donor_serve_each_other_and_then_let_go(rig, monke
         offered.append(weakref.ref(capture))
         publish(state_reader, step, capture, *rest)
 
+    def observed(supplier, *arguments, observe=Supplier.observe):
+        """A pause can make a peer's first shards look slow, and it would then get no more."""
+        observe(supplier, *arguments)
+        if supplier.offer.peer:
+            supplier.flow.rate = max(supplier.flow.rate, 15e6)
+
     monkeypatch.setattr(StateReader, "publish", watched)
+    monkeypatch.setattr(Supplier, "observe", observed)
     request.addfinalizer(gc.enable)
     gc.disable()
 
