@@ -53,3 +53,26 @@ because they fetched updates at 0.35 Gbit/s over a path that carries 2. And a wo
 took up to 28.8 GB, for 19.8 GB of state and model.
 
 One thing held. A lone join of 13.2 GB took 22.5 s, and plain TCP from the same donors 23.6 s at best.
+
+## Twenty machines: whole regions owned no stripes
+
+At 449f461f, or rather just before its last rebase, two sums were in flight and the streams were sized
+by need. Two regions had four machines each. A third had twelve, 80 ms away, behind a cap of 6 Gbit/s.
+
+These machines could not carry syncs of the real size. When each sent to one neighbor by plain TCP,
+all at once, they received 0.75 to 2.6 Gbit/s, with a median of 1.05. The syncs need 1.44 on average. So
+the first question has only half an answer: the cores suffice, and this network does not.
+
+| | 3.35 billion, syncs of 36 MB | 1.7 billion, syncs of 9 MB |
+| --- | --- | --- |
+| time spent training, among twenty | 11 to 29% | 96 to 97%, also while the third region was lost and replaced |
+| twelve join at once behind the cap | 34 to 44 s | 14 to 21 s |
+| times that the state crossed to them | 1.44 | 1.09 |
+| their work counted after | 13 to 32 s | 1.8 to 5.5 s |
+| a lone join; plain TCP's better of two tries, three minutes later | | 13.6 s; 21.3 s |
+
+The larger run was still far below what the network allowed, and a table of who sent how much to whom
+showed why. The third region owned no stripes. Each of its members sent its whole offer to another
+region, and two members there moved ten times the update each. In the smaller run that lasted for
+minutes, and cost nothing only because the links had room. The lab had missed it, since all of its
+workers were there from the first step.
