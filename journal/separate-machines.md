@@ -76,3 +76,33 @@ showed why. The third region owned no stripes. Each of its members sent its whol
 region, and two members there moved ten times the update each. In the smaller run that lasted for
 minutes, and cost nothing only because the links had room. The lab had missed it, since all of its
 workers were there from the first step.
+
+## 160 machines
+
+At 9e8ed6bf, 160 machines of 4 cores trained 0.85 billion parameters, an eighth of the real job, in four regions 30 to 80 ms
+apart. One region was behind caps of 3 Gbit/s in all. [The manual](../docs/benchmarks.md#separate-machines) has the figures. With equal
+links the answer to the third question was yes at the first try. The busiest member sent 1.15 times the median, a sampled worker resent 21
+packets of 18,579, and all 160 ended with the same state. Two things failed.
+
+**The replaced region took 53 to 63 s**, though a lone join there took 15. The joiners threw away 17 GB, mostly half-fetched parts of peers
+that had paused. At 626a795d, which keeps those and opens fewer far streams, the same forty machines took 17 to 23 s, from twelve donors.
+
+**Unequal links stopped the training.** We capped 24 members at 400 Mbit/s and six at 125, which is 3.2 and 1 Gbit/s at the real size. The share
+of training fell to between 0 and 39%, and stayed there for the 150 s that we watched. The lab, with eight workers, had lost 1% on such links.
+First the slow members were found one at a time, each with a restart of the sum. After that they owned nothing, yet a step of 22 MB took over 5 s where
+their links needed 1.45. Each sent on eleven unpaced streams into a queue of about 80 ms, and resent as much as it delivered. Packets of 60,000 bytes
+make that worse than it would be on an ordinary network.
+
+We tried remedies on groups of 36 machines in one region, of which eight had 400 Mbit/s and two 125. Each row is one run of 90 to 100 s at 626a795d, with padded
+offers. The shares are of periods of 20 s, after the first. An edge's share is its part of the update.
+
+| each edge's pace | time spent training | resent by a slow member | note |
+| --- | --- | --- | --- |
+| none within a region | 10 to 53% | 26% | |
+| none, and BBR is never restarted | 51 to 95% | 7% | The two slow members were made to stand aside. |
+| its share of the slower end's link, given by hand | 98.8% | 0% | The lag settled at 5. |
+| its share of 1.3 times the rate that training needs | 66 to 99% | 0% | It caught up slowly after the start. |
+| ... of 1.7 times | 98.0 to 98.3% | 1% | The lag settled at 5. |
+| ... of 2.5 times | 20 to 38% | 11% | |
+
+Our wrong guess was that the slow members had kept their stripes. The table of traffic showed that they had given them up.
