@@ -31,6 +31,9 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A promotion keeps only what was set before `wait`](promotion-seeds.md)
 - [A streaming join writes the model as its bytes arrive](a-join-in-one-pass.md)
 - [A crowd is a swarm](swarm.md)
+- [Where the time of the real job's join goes](timeline-of-a-join.md)
+- [What a crowd costs](crowd-costs.md)
+- [A checkpoint of a streaming run is kept by copy on write](copy-on-write.md)
 
 ## Moving bytes
 
@@ -45,6 +48,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Forked children](forks.md)
 - [Packing floats as fast as memory is read](packing.md)
 - [A join that is bound by cores](joins-bound-by-cores.md)
+- [What a byte of a large join costs](cost-of-a-byte.md)
 
 ## The group
 
@@ -67,6 +71,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Who votes](who-votes.md)
 - [Sums go on without a member whose link is too slow](slow-members.md)
 - [Stripes among 1,000 members](stripes-at-scale.md)
+- [The next step's sum starts while the present one is decided](two-sums-in-flight.md)
 
 ## Wrong and lost states
 
@@ -118,6 +123,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [One step of the group carries every part that is due](several-parts-in-a-step.md)
 - [One sync thread for both DiLoCos, and why their timekeepers stay apart](one-sync-thread.md)
 - [No check runs the program's optimizer](no-optimizer-trials.md)
+- [Steps in which nobody has a batch](empty-steps.md)
 
 ## Operating
 
@@ -128,6 +134,10 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [How a notice of preemption reaches `save`](notices.md)
 - [`pull` saves every run that trains](every-run-is-saved.md)
 - [A holder is a standby whose state comes from the group's description](holders.md)
+- [Seeing the run](seeing-the-run.md)
+- [Checkpoints in object storage](object-storage.md)
+- [Releases hand over, and do not mix](handover.md)
+- [Restoring a job that was restarted whole](restarts.md)
 
 ## Testing and measuring
 
@@ -148,3 +158,4 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [The simulator's layers](simulator-layers.md)
 - [What 88,000 fresh seeds found](fresh-seeds.md)
 - [Folders that show the design](source-layout.md)
+- [Workers on separate machines](separate-machines.md)
