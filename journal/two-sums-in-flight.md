@@ -30,8 +30,8 @@ The current figures are in [the manual](../docs/streaming.md#links-and-a-7b-mode
 | The 1 Gbps link idled between sums | Two sums in flight, at most five parts each | 29% lost | 1.0%, with a lag of 4 to 9 |
 | BBR starved a stream of the present sum, so the early one ended first | A member sends at most 0.6 s ahead of the totals that it has. A link is timed only while most of its streams wait. | lag 33 at 15% of the size | 15 |
 | On eight machines, far streams never left BBR's startup | No restart for each sum, and streams sized by the needed rate | lag 5 to 16; 3 to 7% resent | 2 to 5; 0 to 2% |
-| On 36 machines, links with little room resent as much as they delivered | Every stream is paced at 1.7 times its needed rate while sums overlap | 10 to 53% training | 98% in a trial of that rule. 1.3 gave 66 to 85% in its first minute, and 2.5 gave 20 to 38%. |
-| The survey's probes timed the queues, and moved the lead twice in 20 s. A new leader knew no rates, and gave the slowest link a full share. | No survey in stripes. Plans carry the rates. A stuck link is avoided at once. | 9 s lost to three faults | none, and 1 s in a later run |
+| On 36 machines, links with little room resent as much as they delivered | Every stream paced at 1.7 times its needed rate while sums overlap. Commit 49d96c2c has that design, which was [taken out again](bugs/unequal-links-collapse-at-scale.md). | 10 to 53% training | 98% in a trial of that rule. 1.3 gave 66 to 85% in its first minute, and 2.5 gave 20 to 38%. |
+| The survey's probes timed the queues, and moved the lead twice in 20 s. A new leader knew no rates, and gave the slowest link a full share. | No survey in stripes. Plans carry the rates. A stuck link is avoided at once. | 9 s lost to three faults | none, and 1 s in a run with that pacing |
 | A member that had missed a sum asked the nearest peer for 170 MB, and that peer was then named as slow | It asks one whose link has room | two members rested | one |
 
 ## What the lag costs in loss
@@ -53,10 +53,9 @@ Both are within 1% of 3bb0b7c. At equal time the group is only level with one wo
 - A new deal voids an early sum, so it was made only if the busiest owner would gain a fifth. That ignored regions with no owner. Twelve newcomers then sent their whole offers between regions for good. Each region is now judged by itself.
 - A trainer was taken to trail the others whenever the clock said so. With very short steps, all then made their copies too early. It now has to trail in the headers.
 - A link that keeps up with the pacing shows no rate. Letting it claim a high one gave slow links their shares back.
-- Paced streams always have something waiting, so at 49d96c2c healthy owners looked full. That probably excused a member at 0.5 Gbps, which was not named, and 48% of training was lost. A stream now counts only below its pace, and owners excuse a member only if they slow its fellows too.
+- Paced streams always have something waiting, so at 49d96c2c healthy owners looked full. That probably excused a member at 0.5 Gbps, which was not named, and 48% of training was lost. Owners now excuse a member only if they slow its fellows too.
 
 ## Not done
 
 - A fault still repeats both sums. A dead member's values must leave every stripe, so the slowest link has to receive new totals anyway.
-- While sums overlap, a member that owns nothing is measured only if its link is full. So a mended link, or a lone newcomer, may own nothing for long.
 - A 1 Gbps member regains at most a quarter of the time, so faults that keep coming do use up the overlap.

@@ -9,12 +9,12 @@ from swarmfill.group.io import link_meter
 SIZE = 10_000_000
 
 
-def seconds_up(monkeypatch, spells, pace=0):
+def seconds_up(monkeypatch, spells):
     """Each spell has its samples, its bytes a second, and how many of four streams are waiting."""
     clock = types.SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(link_meter, "time", clock)
     meter = link_meter.LinkMeter()
-    streams = {at: types.SimpleNamespace(delivered_bytes=0, most_rate=pace / 4) for at in range(4)}
+    streams = {at: types.SimpleNamespace(delivered_bytes=0) for at in range(4)}
     meter.sample(streams, {}, False)
     for samples, rate, waiting in spells:
         for _ in range(samples):
@@ -39,9 +39,3 @@ def seconds_up(monkeypatch, spells, pace=0):
 )
 def test_the_time_of_an_update_on_the_way_up(monkeypatch, spells, expected_s):
     assert seconds_up(monkeypatch, spells) == pytest.approx(expected_s)
-
-
-def test_streams_that_only_wait_for_their_pace_do_not_make_a_link_slow(monkeypatch):
-    assert seconds_up(monkeypatch, [(20, 1_000_000, 4)], pace=1_000_000) == 0
-    assert seconds_up(monkeypatch, [(1, 500_000, 4), (1, 0, 0)] * 9, pace=1_000_000) == 0
-    assert seconds_up(monkeypatch, [(20, 400_000, 4)], pace=1_000_000) == pytest.approx(25)

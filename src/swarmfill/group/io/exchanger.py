@@ -166,8 +166,6 @@ class Exchanger:
             self._make_present(self._job)
         if self._early_exchange and not self._early_job:
             self._early_job = self._new_job(self._early_exchange)
-            self._job.is_paced = self._early_job.is_paced = True
-            self._pace(self._job)
             for name in self._early_exchange.peers:
                 self._connect(self._early_job, name)
 
@@ -190,17 +188,12 @@ class Exchanger:
     def _make_present(self, job: Job) -> None:
         for name, outbound in job.outbound.items():
             dials = job.own_streams(job.peers[name], self._needed_rate)
+            outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate)
             outbound.begin(dials, job.sink_numbers[name])
-        self._pace(job)
         self._prune(job)
         self._ship()
         for name in job.peers:
             self._connect(job, name)
-
-    def _pace(self, job: Job) -> None:
-        for name, outbound in job.outbound.items():
-            outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate)
-            outbound.look()
 
     def _ship(self) -> None:
         if job := self._job:
@@ -282,7 +275,7 @@ class Exchanger:
         moved_bytes = job.worked_bytes + sum(each.received_bytes for each in job.inbound.values())
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
         stuck = tuple(name for name in clogged if job.outbound[name].is_stuck)
-        rate, link_s = job.link(self._needed_rate)
+        rate, link_s = job.meter.rate, job.meter.seconds_for(len(job.update))
         headway = Headway(moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck)
         self._host.on_headway(job.exchange, headway)
 

@@ -8,8 +8,6 @@ from collections.abc import Mapping
 
 from swarmfill.group.io.step_streams import Inbound, Outbound
 
-KEEPING_UP = 0.85
-"""Of their pace, what paced streams deliver on a link that has room."""
 _SAMPLE_S = 0.05
 _LONGEST_SAMPLE_S = 0.15
 """A longer one means that this process was held up, and not its link."""
@@ -26,7 +24,6 @@ class LinkMeter:
         self._up_rate = self._down_rate = 0.0
         self._down_bytes = self._full_samples = 0
         self._full_rates: deque[float] = deque(maxlen=_FALLEN_SAMPLES)
-        self._backlogged_at_bytes: dict[str, int] = {}
         self._sampled_at = time.monotonic()
         self._delivered_bytes: int | None = None
         self._received_bytes: dict[str, int] = {}
@@ -54,25 +51,13 @@ class LinkMeter:
         self._up_rate = max(self._up_rate, up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
-        held_up = sum(self._is_held_up(name, each, took_s) for name, each in outbound.items())
-        if up_bytes and 2 * held_up > len(outbound):
+        if up_bytes and 2 * sum(each.is_backlogged for each in outbound.values()) > len(outbound):
             self._full_samples += 1
             self._full_rates.append(up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         else:
             self._full_rates.clear()
         if len(self._full_rates) == _FALLEN_SAMPLES and 2 * max(self._full_rates) < self._up_rate:
             self._up_rate = max(self._full_rates)
-
-    def _is_held_up(self, name: str, streams: Outbound, took_s: float) -> bool:
-        """Paced streams wait anyway. They count only if they stayed below their pace meanwhile."""
-        before = self._backlogged_at_bytes.pop(name, None)
-        if not streams.is_backlogged:
-            return False
-        delivered_bytes = self._backlogged_at_bytes[name] = streams.delivered_bytes
-        if not streams.most_rate:
-            return True
-        due_bytes = KEEPING_UP * streams.most_rate * took_s
-        return before is not None and delivered_bytes - before < due_bytes
 
     def seconds_for(self, size_bytes: int) -> tuple[float, float]:
         """To send and to receive so much, or 0 where that is not known.

@@ -135,7 +135,7 @@ class Outbound:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
         width = max(count, self._expected, 1)
-        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Each socket gets this.
+        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Far sockets each get this.
         self._forget_sent()
         arrived_bytes, self._waiting_bytes = sent_bytes, 0
         if self._is_awaited:

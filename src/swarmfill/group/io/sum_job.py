@@ -16,7 +16,7 @@ from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
 from swarmfill.group.events import VALUE_BITS
 from swarmfill.group.exchange import Exchange
-from swarmfill.group.io.link_meter import KEEPING_UP, LinkMeter
+from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
 from swarmfill.group.log.records import Member
 from swarmfill.net.frames import allocate
@@ -24,9 +24,6 @@ from swarmfill.net.frames import allocate
 _FAR_S = 0.08
 _BURST, _HOP_S = 6, 0.03
 """Far streams may send at so many times the needed rate, or one stripe in this time."""
-_STEADY = 1.7
-"""While sums overlap, all streams are paced at so many times the needed rate. At 2.5 the slower
-links lose half of their packets, and at 1.3 the group hardly catches up."""
 _WINDOW_S = 0.6
 """It covers a stripe's way up and back, between any regions."""
 
@@ -74,7 +71,6 @@ class Job:
         self.summed: Summed | None = None
         self.told_at = 0.0
         self.meter = LinkMeter()
-        self.is_paced = False
         self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
 
     def carries_out(self, exchange: Exchange) -> bool:
@@ -103,25 +99,10 @@ class Job:
 
         Far streams that are never full stay in BBR's startup, and would send each sum as one burst.
         """
-        share = len(self._due_from[receiver.name]) / len(self.exchange.duties)
-        if self.is_paced:
-            return _STEADY * needed_rate * share
         if not needed_rate or receiver.region == self.exchange.me.region:
             return 0.0
+        share = len(self._due_from[receiver.name]) / len(self.exchange.duties)
         return share and max(_BURST * needed_rate * share, self.exchange.duties[0].stop / _HOP_S)
-
-    def link(self, needed_rate: float) -> tuple[int, tuple[float, float]]:
-        """The rate that its share of the stripes should go by, and its times for one update.
-
-        A link that keeps up with the pacing may be far faster. An owner then claims twice what
-        a usual one needs. Any other member gives 0, so that its last known rate stands.
-        """
-        rate, (up_s, down_s) = self.meter.rate, self.meter.seconds_for(len(self.update))
-        allowed_rate = sum(each.most_rate for each in self.outbound.values())
-        if not (self.is_paced and allowed_rate) or (up_s and rate < KEEPING_UP * allowed_rate):
-            return rate, (up_s, down_s)
-        owns = self.exchange.me.name in self.exchange.owners
-        return int(max(4 * _STEADY * needed_rate, allowed_rate)) if owns else 0, (0.0, down_s)
 
     def expect(self, sender: str, inbound: Inbound, number: int, bell: socket.socket) -> int:
         """Tells the sender's streams where its stripes go. Returns how many bytes will come."""

@@ -264,9 +264,7 @@ class Steward:
         view = self._context.view
         rates = {rank: rate for t in self._tallies(round) for rank, rate in t.rates.items()}
         seen = {
-            name: max(
-                rates.get(rank, 0), (_FADING if rank in rates else 1) * self._seen.get(name, 0)
-            )
+            name: max(rates.get(rank, 0), _FADING * self._seen.get(name, 0))
             for rank, name in enumerate(view.slots)
         }
         self._seen = {name: rate for name, rate in seen.items() if rate >= 1}
