@@ -106,3 +106,21 @@ offers. The shares are of periods of 20 s, after the first. An edge's share is i
 | ... of 2.5 times | 20 to 38% | 11% | |
 
 Our wrong guess was that the slow members had kept their stripes. The table of traffic showed that they had given them up.
+
+## Pacing helped 36 machines and hurt 160
+
+49d96c2c paced every edge at 1.7 times the needed rate whenever two sums overlapped. A draft of it ran on 36 machines in two regions, with the caps set in mid-run.
+Training fell from 98.6% to 88% for 20 s, and came back. So we went back to 160, and ran three builds in turn on the same machines. In each, 148 workers joined twelve at once.
+
+| build | on equal links, after the crowd | the crowd's work counted after, median | with the caps |
+| --- | --- | --- | --- |
+| f2aa69be without 49d96c2c | 97% | 4.7 s | not run |
+| f2aa69be, which paces | 95%, then 51 to 63% | 13.0 s | a stall of over 20 s, then 41 to 97% |
+| 5738f35b and one more line, so that a paced link no longer looks full | 85 to 94% | 13.6 s | a stall of 45 s, then rising to 88% |
+
+With pacing, the busiest member sent up to five times the median. The likely reason is that a paced stream says little about its link, so the shares were dealt badly. A paced group also
+works off its backlog slowly, so its sums go on overlapping, and it stays paced. In the lab, pacing hid a member at 0.5 Gbit/s, which then cost 48%.
+
+Pacing within a region was therefore taken out again. It clearly helps slow links with short queues, but it costs every large group, and we saw the collapse only with packets of 60,000 bytes.
+Two things are left to try. One is to pace only the edges of members whose streams resend, at the rate that they deliver. The other is to find all slow members in one sum, since every
+build found them one at a time, and stalled for 20 to 45 s meanwhile. A run with packets of 1,500 or 9,000 bytes would show how much of this an ordinary network has.

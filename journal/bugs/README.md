@@ -66,13 +66,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
 | 3 | [A hidden lab stood still while the woken open member replayed](lab-waits-for-the-woken-members-replay.md) | Fixed |
+| 3 | [A join through a donor that had just started was refused after 30 s](description-overtakes-the-opening.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
 | 3 | [A standby was never promoted while an older one had no `wanted_size`](standby-waits-behind-another.md) | Fixed |
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
-| 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Open |
+| 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker that has lost track of the run tries only a member that has left](lost-worker-tries-only-a-member-that-has-left.md) | Fixed |
 | 3 | [A worker that was dropped for hanging is never called back](worker-dropped-for-hanging-is-never-called.md) | Fixed |
@@ -86,7 +87,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
 | 3 | [The founder's death in a run's first seconds stops it, if most other founders are hidden](founder-is-the-only-voter-for-longer.md) | Open |
-| 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Open |
+| 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
@@ -95,19 +96,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`poll` waited without limit once its worker had been dropped](poll-waits.md) | Fixed |
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
+| 4 | [A group in which no member held the state showed no stall for five of its steps](stateless-group-shows-health.md) | Fixed |
 | 4 | [A handshake that was given up logged "Fatal error on SSL protocol"](abandoned-handshake-logs-an-error.md) | Fixed |
 | 4 | [A hidden member gets its roles back although later joiners cannot dial it](hidden-mark-lapses-beside-later-joiners.md) | Fixed |
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable pulls three times, and is ranked late](inseparable-apply-pulls-three-times.md) | Open |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
+| 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
 | 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
-| 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Open |
-| 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
+| 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
+| 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Limit |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
 ## States
@@ -160,7 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
-| 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Open |
+| 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
@@ -188,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A standby that hung through the audit that it had asked for could never be promoted, and did not say so](hung-disputer-is-never-heard.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
+| 3 | [A worker crashed at its first hash while address space was short](hash-outgrows-the-stack.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
@@ -199,7 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
-| 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Open |
+| 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Fixed |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
@@ -252,16 +256,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [`revoke` neither told hidden members nor listed them](revocation-skips-hidden-members.md) | Fixed |
 | 1 | [`worker.save` deleted files that `pull --keep` had been told to keep](save-deletes-kept-checkpoints.md) | Fixed |
 | 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
+| 2 | [A Replica that is founded again after empty steps begins an unrelated run](second-found-after-empty-steps.md) | Fixed |
 | 2 | [A crash between two renames could leave no `FILE`](crash-leaves-no-file.md) | Fixed |
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
+| 2 | [A lost founder that returns after a take-over can start a second run](lost-founder-founds-after-a-take-over.md) | Open |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
+| 2 | [A run could be founded from a partly restored state](failed-restore-leaves-a-usable-mixture.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Limit |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
@@ -305,8 +313,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
+| 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
+| 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Limit |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
 | 3 | [A sidecar outlived a trainer that died during a shortage](sidecar-outlives-its-trainer.md) | Fixed |
@@ -315,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [No worker started with its standard input or output closed](closed-stdin-kills-the-sidecar.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
+| 3 | [One writer's fast clock spoils the spacing of a bucket's earlier checkpoints](fast-clock-crowds-a-buckets-history.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Two newcomers hear of a stall only from each other, and `recover` calls the run alive](newcomers-hear-of-a-stall-only-from-each-other.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
@@ -326,6 +337,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
+| 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
@@ -404,6 +416,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
 | 2 | [A second `found` in one process trained a round's samples twice](founding-again-trains-samples-twice.md) | Fixed |
 | 2 | [A second `found` under streaming dropped a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Fixed |
+| 2 | [A streaming `join` returns with a flipped bit that it has already found](join-returns-before-a-known-repair.md) | Fixed |
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
@@ -440,6 +453,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Fixed |
 | 2 | [One wild or huge buffer kept the others from training](wild-buffer-freezes-the-others.md) | Fixed |
 | 2 | [One worker's too low rate was forced on a sound replacement](low-rate-survivor-holds-back-the-sound.md) | Fixed |
+| 2 | [Quantizing made untrained weights drift in one direction](untrained-weights-drift.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
@@ -490,7 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A restore refused an unchanged program's rotary table](restore-refuses-an-unchanged-programs-buffers.md) | Fixed |
-| 3 | [A restore with a new rate decayed an added group from the run's first step](new-rate-decays-an-added-group-from-the-start.md) | Open |
+| 3 | [A restore with a new rate decayed an added group from the run's first step](new-rate-decays-an-added-group-from-the-start.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
@@ -514,6 +528,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 3 | [`save` ended a streaming worker that could have been repaired](save-ends-a-worker-that-could-be-repaired.md) | Fixed |
+| 4 | [A sound streaming worker is named as held back](sound-worker-is-named-as-held-back.md) | Open |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
@@ -693,7 +708,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
 | 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Limit |
-| 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Open |
+| 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Fixed |
 | 4 | [A writer that is taken for dead just after it has made its claim raises `FileNotFoundError`](writer-taken-for-dead-as-it-claims-raises.md) | Fixed |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Fixed |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
@@ -705,6 +720,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | rank | bug | status |
 | --- | --- | --- |
 | 2 | [A join's report left out the wait for the first batches](sampler-join-waits-unreported.md) | Fixed |
+| 2 | [A joiner asked only dead jurors for a second opinion](second-opinion-goes-to-the-dead.md) | Fixed |
 | 2 | [A misspelt key left out a scenario's faults, and the lab reported success](misspelt-scenario-passes.md) | Fixed |
 | 2 | [Tests had been loosened or moved until they passed](tests-were-loosened.md) | Fixed |
 | 2 | [`doctor` predicted 7.8 s for a join of 41 s](doctor-ignores-the-updates-streams.md) | Fixed |
@@ -712,23 +728,28 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`doctor` said that a join of 0.4 s would never catch up](doctor-refuses-easy-join.md) | Fixed |
 | 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
 | 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
+| 3 | [A hung standby could keep a joiner's orders for good](hung-standby-keeps-its-orders.md) | Fixed |
 | 3 | [A tuned port keeps the old gateway if its follower was killed](killed-follower-leaves-a-stale-copy.md) | Open |
 | 3 | [A tuned port kept the old gateway](tuned-port-keeps-old-gateway.md) | Fixed |
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
+| 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
+| 3 | [Links with little room can collapse under the sums' bursts](unequal-links-collapse-at-scale.md) | Open |
+| 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
+| 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
-| 4 | [A join of 200,000 small arrays takes over 2 s](many-tensors-slow-join.md) | Open |
-| 4 | [A joiner that is a step ahead of its donors waits out a checkpoint](joiner-outruns-staying-donors.md) | Open |
+| 4 | [A join of 200,000 small arrays takes about 2 s](many-tensors-slow-join.md) | Open |
+| 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
 | 4 | [A proposer whose link crawls holds up a run of small updates, and is not named](slow-proposer-of-small-updates.md) | Open |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
 | 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
-| 4 | [Arrays in Fortran order make a join slow](transposed-arrays-slow-a-join.md) | Open |
+| 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [One member's slow uplink set the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Fixed |
