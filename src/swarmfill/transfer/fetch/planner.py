@@ -115,6 +115,16 @@ class Planner:
         terms = self._sink, self._kept, self.theirs
         return {each.name: order for each in donors if (order := each.order(*terms))}
 
+    def lacks_room(self, draft: Draft) -> bool:
+        """Whether the shards that nobody holds are more than the donors can still take.
+
+        A donor that has refused the draft is not asked again, so its room does not count.
+        """
+        donors = self.donors.values()
+        unheld = draft.missing.difference(*(each.holds for each in donors))
+        takers = (d for d in donors if not d.partial and (d.name, draft) not in self._refusals)
+        return len(unheld) > sum(max(each.room, 0) for each in takers)
+
     def _assign(self) -> None:
         self._assign_among(self.donors.values(), self.donors.values())
 

@@ -397,11 +397,9 @@ class Whole(Join):
         if pauses and not self._cover.slow and self._would_stay_long(choice):
             self._cover.slow = True
             raise Restart("training would wait for too long")
-        draft, donors = self._ledger.drafts.get(WHOLE), planner.donors.values()
-        if draft and choice.holds and donors and self.now - self._moved_at > _STUCK_S:
-            unheld = draft.missing.difference(*(each.holds for each in donors))
-            if len(unheld) > sum(max(each.room, 0) for each in donors if not each.partial):
-                raise Restart(f"no live donor holds all of step {choice.step}")
+        draft, stuck = self._ledger.drafts.get(WHOLE), self.now - self._moved_at > _STUCK_S
+        if draft and choice.holds and planner.donors and stuck and planner.lacks_room(draft):
+            raise Restart(f"no live donor holds all of step {choice.step}")
 
 
 def _has_parts(member: Member) -> bool:
