@@ -191,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A standby that hung through the audit that it had asked for could never be promoted, and did not say so](hung-disputer-is-never-heard.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
+| 3 | [A whole pull stalled after a donor had refused its stripe](refused-stripe-stalls-a-whole-pull.md) | Fixed |
 | 3 | [A worker crashed at its first hash while address space was short](hash-outgrows-the-stack.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
