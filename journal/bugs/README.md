@@ -177,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A flipped bit in an evicted member ended a healthy run with a tie](evicted-members-flip-ties-the-audit.md) | Fixed |
 | 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
+| 3 | [A join crashed for lack of room when no part was left to order](stale-lack-of-room-crashes-a-join.md) | Fixed |
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |

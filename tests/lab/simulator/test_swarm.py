@@ -214,3 +214,7 @@ def test_a_crowd_is_sent_nothing_for_the_orders_that_it_gave_before_it_met(monke
     monkeypatch.setattr(Target, "guess", lambda self, whole: self._cut.shape)
     refill.finish()
     assert len(allowed) == 9 and sum(map(bool, allowed.values())) <= 2
+
+
+def test_a_joiner_with_no_part_left_to_order_asks_for_no_room():
+    story.play(1300016586)

@@ -440,7 +440,7 @@ class Join:
             if shards:
                 member.ask(wire.Reserve(shards))
         most = sum(each.opened.most_shards for each in donors if each.opened)
-        if most >= planner.uncovered:
+        if most >= planner.uncovered or not self._ledger.free:
             self._covered_at = now
             return
         roster.wanted_donors = max(roster.wanted_donors, len(roster.donors) + 1)
