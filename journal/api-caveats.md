@@ -1,6 +1,6 @@
 # The caveats of the core API
 
-Each warning in `docs/api.md` was read with one question: under defaults, can it mean a wrong result or a loss?
+Each warning in the manual's page on the API was read with one question: under defaults, can it mean a wrong result or a loss?
 
 One could, and was mended here. A standby's handler kept SIGUSR1 for good, so a promoted worker swallowed Slurm's warning and never saved
 its last state. The program's handler now gets it back. Restoring the default action too would let a repeated promotion kill a member, so

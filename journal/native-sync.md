@@ -64,3 +64,8 @@ host, and its first touch cost 12 times as much.
 
 `apply` used to read one thing from the model, its embeddings' padding rows. The group now publishes the founder's, which also
 [mended a bug](bugs/other-padding-rows-stop-a-pair.md).
+
+## The result
+
+At 7B, a hundredth of the model takes 129 to 133 ms of one core to sync with AVX2, and 325 ms without. That includes its hashes, and
+adding the result to a model on the CPU (`python benchmarks/group/sync.py`, the medians of three runs on an idle Zen 3). It uses AVX-512 where the processor has it. A sync uses up to eight cores, whatever PyTorch's threads are.

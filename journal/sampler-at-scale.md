@@ -23,4 +23,14 @@ and 7 MB among 1,000 workers. A span with no record now has `None`. Rebuilding a
 **Costs.** The state is larger in a calm group, since numbers as text and empty fields take room, and it is smaller after deaths. A batch that is dealt again counts as used only once every part has had its turn,
 so the last epoch can end up to a round of empty syncs later. At 1,000 workers the headers' tuples set off a full collection every 30 syncs or so in a process without PyTorch, which adds 30 ms. That is not the sampler's, and remains.
 
-[data.md](../docs/data.md#cost) has today's figures.
+## The result
+
+Every member runs the sampler in each step. Under streaming with 100 parts, a sync costs it this many milliseconds, with copying and encoding its state:
+
+| workers | usual | worst | worst after a quarter die | state |
+| --- | --- | --- | --- | --- |
+| 160 | 1.9 | 2.4 | 5.1 | 0.23 MB |
+| 1,000 | 12 to 14 | 25 | 34 | 1.5 MB |
+
+These are CPU times in three runs of `python benchmarks/group/sampler.py`, on one core of an idle Zen 3. The benchmark calls `gc.freeze()`.
+In a program that does not, a full garbage collection can add about 30 ms to a sync.

@@ -34,7 +34,7 @@ is at most a round's, since the work is also older. A trainer that has not reach
 
 ## What was measured
 
-The figures are in [the manual](../docs/streaming.md#links-and-a-7b-model). With slowed clocks the loss fell from 31% to under 1%. At real speed only one of three runs met the aim of 3%.
+Later figures are in [the next entry](two-sums-in-flight.md#the-result). With slowed clocks the loss fell from 31% to under 1%. At real speed only one of three runs met the aim of 3%.
 There a step of eight syncs took 3.3 to 3.6 s for its 3.2, and 8 s in the first run on a fresh machine, which was not traced. The guess of 0.26 s for `L` was wrong: in a trace
 the slow link ran far below its rate for the first half second of a sum. So the limit became 11 syncs, whose gain at real speed has not been measured.
 

@@ -90,3 +90,18 @@ Four bits summed beat two gathered in loss, and from two workers on also in byte
 A program that asks for 2 bits now loses 2 to 4% more. The gather is in commit 470506c.
 
 The sampler was refused at first. [leases.md](leases.md) has what made it fit.
+
+## The measured pace
+
+With three workers on loopback, steps of 0.4 s and the default settings (`python benchmarks/adapter/torch_pace.py`, on one
+core):
+
+| | measured |
+| --- | --- |
+| From a join until another worker has merged its work, in 10 trials | 0.64 s, at worst 0.88 |
+| The same from a standby's promotion | 0.80 s, at worst 0.90 |
+| Time that a healthy trainer spends in `commit`, with no fault | 0.03 s in 10 s |
+| The same beside a trainer that is four times slower | 0.09 s in 20 s |
+| The same beside one that hangs | 0.04 s in 11 s |
+
+A replacement's work needs two or three syncs, so it takes longer with fewer parts or longer steps.

@@ -91,3 +91,15 @@ A `with` block that pauses the donor would be exact, but no existing program has
 after it in others. So each capture samples 16 values of four parameters, the first and last among them, and a read waits while they
 differ. All four trials then joined in parts. What the sample misses, the join's last check still catches. A GPU's parameters are not sampled,
 since each look would wait for the device.
+
+## What parts gain
+
+A transformer joined one worker that kept training, seven times, over loopback on a busy machine of 32 cores
+(`python benchmarks/adapter/torch_rolling.py`, and with `--inner-steps 4 --tokens 128`):
+
+| | median join (worst), in parts | as one part | donor's shared memory, in parts | as one part |
+| --- | --- | --- | --- | --- |
+| `Replica` with AdamW, 1.8 GB | 0.45 s (3.3) | 0.32 s (4.5) | 0.26 GB | 3.74 GB |
+| `DiLoCo`, 1.2 GB | 0.28 s (1.7) | 0.19 s (0.3) | 0.21 GB | 2.53 GB |
+
+The worst joins waited for an update of 604 MB that was in flight.

@@ -23,7 +23,7 @@ Every worker must know a step's length before the step ahead of it is decided. T
 
 ## What each change gave
 
-The current figures are in [the manual](../docs/streaming.md#links-and-a-7b-model). These are single runs. The lag is in inner steps, and training is lost once it passes 33.
+The last figures are [below](#the-result). These are single runs. The lag is in inner steps, and training is lost once it passes 33.
 
 | finding | change | before | after |
 | --- | --- | --- | --- |
@@ -47,6 +47,21 @@ The group took 79 to 85 s on busy cores for 60 s of padded steps. So the lone wo
 | one worker at equal time, in any order of seeds | 1.455 | 1.454 | 1.443 | 1.451 |
 
 Both are within 1% of 3bb0b7c. At equal time the group is only level with one worker, and behind it with the delay. At equal steps one worker gets 1.532.
+
+## The result
+
+The syncs had 36 MB, as at 7B. Eight workers in two regions 80 ms apart were timed with syncs of that size and a tiny model, on links of 1 to 25 Gbit/s and one machine of 32 AMD EPYC cores
+(`python benchmarks/adapter/torch_links.py --gbps 25 16 10 6.3 4 2.5 1.6 1`, with `--faults`). Making and applying an offer were sleeps of 18 and 40 ms. Each row is one run.
+Time lost is all the time in `commit`, of which about 1% is its own work. The lag is how many steps a trainer has gone past a sync, and it waits only beyond 33.
+
+| | commit | time lost | lag: highest, and at the end |
+| --- | --- | --- | --- |
+| Steady, for 60 s | just before 449f461f | 1.0% | 18; 5 |
+| One member falls to 0.5 Gbit/s, for 60 s † | 626a795d | 1.8% | 25; 4 |
+| One member falls to 20 Mbit/s, for 60 s | 626a795d | 1.0% | 26; 4 |
+| A cut link, the proposer's death and the slowest member's, 7 s apart † | 626a795d | 0.13, 0.14 and 0.12 s | 32; 7 |
+
+† The machine's host was busy. Three faults in a row nearly use up `overlap` on these links, so a fourth would cost seconds.
 
 ## Wrong guesses
 

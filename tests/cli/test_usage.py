@@ -1,5 +1,4 @@
 import socket
-from pathlib import Path
 
 import click
 import pytest
@@ -8,8 +7,9 @@ from click.testing import CliRunner
 from swarmfill.cli import COMMANDS, main
 from swarmfill.cli.options import parse_size
 from swarmfill.net.authority import throwaway_run
+from tests.pages import section
 
-PAGE = (Path(__file__).parents[2] / "docs/commands.md").read_text()
+PAGE = section("reference.md", "Commands")
 
 
 @pytest.mark.parametrize("name", sorted(COMMANDS.keys() - {"demo", "lab"}))

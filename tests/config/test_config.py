@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from swarmfill import Config, ConfigError
+from tests.pages import section
 
 ROOT = Path(__file__).parents[2]
 NAMES = [field.name for field in fields(Config)]
@@ -123,7 +124,7 @@ def test_settings_are_refused_or_survive_the_trip_to_the_sidecar(values):
 
 
 def test_the_page_lists_every_setting_and_its_example_runs(tmp_path, monkeypatch):
-    page = (ROOT / "docs/settings.md").read_text()
+    page = section("reference.md", "Settings")
     assert re.findall(r"^\| `(\w+)` \|", page, re.M) == NAMES
     blocks = dict(re.findall(r"```(\w+)\n(.*?)```", page, re.S))
     monkeypatch.chdir(tmp_path)

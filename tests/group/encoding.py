@@ -4,7 +4,7 @@ import numpy as np
 
 
 def encoded(values, width):
-    """As docs/api.md describes it."""
+    """As docs/reference.md describes it."""
     top, blocks = (1 << width) - 1, values.reshape(-1, 64)
     halves = ((np.abs(blocks).max(1) * np.float32(2 / top)).view(np.uint32) + 0x8000) >> 16
     scales = (halves << 16).view(np.float32)[:, None]

@@ -5,7 +5,6 @@ import logging
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,12 +14,11 @@ from click.testing import CliRunner
 import swarmfill
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
-
-PAGE = (Path(__file__).parents[2] / "docs/own-state.md").read_text()
+from tests.pages import example
 
 
 def vector(size=1000):
-    exec(re.search(r"```python\n(.*?)```", PAGE, re.S)[1], names := {})
+    exec(example("reference.md", "A state of your own"), names := {})
     state = names["Vector"](size)
     return state, lambda update: np.add(state.array, update.mean, out=state.array)
 

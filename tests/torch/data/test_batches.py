@@ -1,10 +1,8 @@
 """`worker.batches` feeds each sample to the model once, through a real `DataLoader`."""
 
 import math
-import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psutil
 import pytest
@@ -15,6 +13,7 @@ from swarmfill import ConfigError, LayoutMismatch, Sampler
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.data.loader import Loader
 from tests.data.updates import update
+from tests.pages import example
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import send, together
 
@@ -166,10 +165,11 @@ def test_mistakes_are_named(configs):
             list(worker.batches(range(LENGTH)))
 
 
-@pytest.mark.parametrize("number", [0, 1], ids=["torch", "numpy"])
-def test_the_manuals_loops_make_their_passes(configs, number):
-    page = (Path(__file__).parents[3] / "docs/data.md").read_text()
-    code = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[number]
+@pytest.mark.parametrize(
+    "place", [("pytorch.md", "Data"), ("reference.md", "`Sampler`")], ids=["torch", "numpy"]
+)
+def test_the_manuals_loops_make_their_passes(configs, place):
+    code = example(*place)
     model, inputs = torch.nn.Linear(2, 1), torch.randn(70, 2)
     names = {
         "swarmfill": swarmfill,
@@ -183,3 +183,18 @@ def test_the_manuals_loops_make_their_passes(configs, number):
     }
     exec(code.replace(".join(", ".found("), names)
     assert names["sampler"].done and names["worker"].step == 9
+
+
+def test_the_manuals_streaming_loop_ends_with_the_groups_model(configs, monkeypatch):
+    class Model(torch.nn.Linear):
+        def forward(self, batch):
+            return (super().forward(batch) - 1).square().mean()
+
+    model = Model(2, 100)
+    torch.nn.init.zeros_(model.weight)
+    names = {"swarmfill": swarmfill, "torch": torch, "dataset": torch.ones(200, 2)}
+    names["build_model"] = lambda: model
+    monkeypatch.setattr(swarmfill.Config, "load", lambda: configs[0])
+    exec(example("streaming.md").replace(".join(", ".found("), names)
+    assert names["sampler"].done and model.weight.mean() > 0
+    assert torch.equal(model.weight, names["replica"].synced()["weight"].float())
