@@ -259,7 +259,7 @@ class Client:
             budget_bytes=config.snapshot_budget_bytes,
             compute_s=options.compute_s,
             prepared=self.prepared,
-            hidden=options.hidden,
+            undialable=options.undialable,
             stable=config.stable,
         )
         worker = None
@@ -310,7 +310,9 @@ def main() -> None:
     parser.add_argument("--prepared", type=float, default=0.3, help="the share that call `prepare`")
     parser.add_argument("--build", choices=BUILDS, default="sound", help="a mistake to make")
     parser.add_argument("--late", type=int, default=0, help="the step at which `apply` goes wrong")
-    parser.add_argument("--hidden", action="store_true", help="for the record: nobody can dial it")
+    parser.add_argument(
+        "--undialable", action="store_true", help="for the record: nobody can dial it"
+    )
     parser.add_argument("--restore", type=Path, help="a checkpoint to found the run from")
     parser.add_argument("--founding", type=int, default=0, help="the founding size, if one of it")
     logging.basicConfig(level=logging.INFO, format="%(created).3f %(levelname)s %(message)s")

@@ -1,7 +1,7 @@
 """Stages one rare crisis in a small group, and judges it. Exits 1 if a promise is broken.
 
-A supervisor keeps its group large, so it never meets a lone juror or a last copy. The seed moves
-a drill's victims and moments. It takes the supervisor's options.
+A supervisor keeps its group large, so it never meets a lone proven member or a last copy. The seed
+moves a drill's victims and moments. It takes the supervisor's options.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ JUDGED = [
 LOG_KEPT_S = 60
 
 
-async def lone_juror(drill: Drill) -> None:
+async def lone_proven_member(drill: Drill) -> None:
     """Four newcomers with one wrong `apply` fail, and the founder goes on."""
     (founder,) = await drill.group(1)
     build = drill.rng.choice(["apply", "apply-one-part"])
@@ -32,7 +32,7 @@ async def lone_juror(drill: Drill) -> None:
 
 
 async def late_program(drill: Drill) -> None:
-    """Three jurors whose `apply` goes wrong later lose to two that have served longer."""
+    """Three proven members whose `apply` goes wrong later lose to two that have served longer."""
     members = await drill.group(2)
     step = since(members[0], "commit")[-1]["step"] + drill.rng.randint(120, 150)
     build = drill.rng.choice(["apply", "apply-one-part"])
@@ -44,7 +44,8 @@ async def late_program(drill: Drill) -> None:
 
 
 async def outvoted_founder(drill: Drill) -> None:
-    """The senior juror's bit flips as a newcomer pulls from it. The newcomer does not get it."""
+    """The senior proven member's bit flips as a newcomer pulls from it. The newcomer does not get
+    it."""
     members = await drill.group(drill.rng.randint(3, 4))
     for _ in range(3):
         joiner = await drill.start("join")
@@ -229,7 +230,7 @@ async def behind_nat(drill: Drill) -> None:
 
 
 async def two_reachable(drill: Drill) -> None:
-    """Either of two reachable members may die, since a hidden one votes too."""
+    """Either of two reachable members may die, since an undialable one votes too."""
     members = await drill.group(2)
     others = []
     for _ in range(3):
@@ -279,7 +280,7 @@ async def stable_standbys(drill: Drill) -> None:
 DRILLS = {
     drill.__name__: drill
     for drill in (
-        *(lone_juror, late_program, outvoted_founder, tie, tie_broken),
+        *(lone_proven_member, late_program, outvoted_founder, tie, tie_broken),
         *(broken_repair, closed_in_repair, refused_repairs, only_standbys, spoiled_survivor),
         *(older_restore, preempted, last_notice, early_joiners, behind_nat, two_reachable),
         *(mass_death, stable_standbys),

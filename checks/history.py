@@ -34,8 +34,8 @@ class Life:
         return str(self.records[0]["build"])
 
     @property
-    def hidden(self) -> bool:
-        return bool(self.records[0]["hidden"])
+    def undialable(self) -> bool:
+        return bool(self.records[0]["undialable"])
 
     @cached_property
     def _by_kind(self) -> dict[str, list[Record]]:

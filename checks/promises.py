@@ -23,7 +23,8 @@ def states(history: History) -> Findings:
     for life in history.lives.values():
         if life.build.startswith("apply"):
             continue  # Its own `apply` spoils its state. `newcomer` judges what comes of that.
-        # One that can dial a single juror may inherit its bit. `newcomer` judges its gradients.
+        # One that can dial a single proven member may inherit its bit. `newcomer` judges its
+        # gradients.
         flips = [{"t": inf} for note in history.notes["heir"] if note["life"] == life.id]
         for record in life.records:
             if record["kind"] == "flip":
@@ -209,7 +210,7 @@ def refusal_is_fair(history: History, life: Life, end: float) -> bool:
         return True
     return not any(
         other["member"][0]["address"] in start["neighbors"]
-        and not other.hidden
+        and not other.undialable
         and other["member"][0]["t"] < start["t"]
         and any(end < commit["t"] < end + 3 for commit in other["commit"])
         and not other.harmed(start["t"] - SETTLE_S, end)
@@ -245,7 +246,7 @@ def half_lost(history: History, step: int, start: float, end: float) -> bool:
     ]
     stable = [life for life in old if life.records[0]["stable"]]
     old = stable if len(stable) >= 3 else old
-    old = [life for life in old if not life.hidden]
+    old = [life for life in old if not life.undialable]
     lost = sum(
         any(
             "life" in f and f["fault"] not in ("flip", "save")

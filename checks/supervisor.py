@@ -94,9 +94,9 @@ class Supervisor:
         options = self.options
         name = options.names[slot]
         neighbors = rng.sample(self.neighbors, min(len(self.neighbors), rng.randint(4, 8)))
-        if options.hidden:  # It must list a member that it can dial.
-            hidden = {self.address(options.names.index(each)) for each in options.hidden}
-            neighbors += [each for each in self.neighbors if each not in {*hidden, *neighbors}]
+        if options.undialable:  # It must list a member that it can dial.
+            undialable = {self.address(options.names.index(each)) for each in options.undialable}
+            neighbors += [each for each in self.neighbors if each not in {*undialable, *neighbors}]
         founding = options.found_together and slot < options.residents and name not in self.lives
         if time.time() < options.start_at:
             neighbors = self.neighbors[:1]
@@ -131,8 +131,8 @@ class Supervisor:
             settings["SWARMFILL_REUSE_STATE"] = "true"
         if name in options.stable:
             settings["SWARMFILL_STABLE"] = "true"
-        if name in options.hidden:
-            command.append("--hidden")
+        if name in options.undialable:
+            command.append("--undialable")
         if options.budget_bytes:
             settings["SWARMFILL_SNAPSHOT_BUDGET_BYTES"] = str(options.budget_bytes)
         if options.link_mbit_s:
@@ -286,7 +286,7 @@ class Supervisor:
         send(victims, signal.SIGSTOP)
         self.record("disaster", doomed=doomed, left=[life.path.stem for life in left])
         await asyncio.gather(*(self.strike(self.lives[name], "kill", rng) for name in doomed))
-        left = [life for life in left if life.name not in self.options.hidden]
+        left = [life for life in left if life.name not in self.options.undialable]
         addresses = [self.address(life.slot) for life in left]
         await asyncio.sleep(5)
         for life, address in zip(left, addresses, strict=True):
@@ -374,7 +374,7 @@ def arguments(description: str | None) -> argparse.ArgumentParser:
     add("--budget-bytes", type=int, help="each worker's snapshot budget")
     add("--link-mbit-s", type=int, help="gives each worker a link of its own, which is also cut")
     add("--tuned", type=float, default=0, help="the share of those links' hosts that are tuned")
-    add("--hidden", nargs="+", default=[], help="names on those links that nobody can dial")
+    add("--undialable", nargs="+", default=[], help="names on those links that nobody can dial")
     add("--stable", nargs="+", default=[], help="names that have the setting `stable`")
     add("--misbuilt", type=float, default=0.3, help="the share of visitors that make a mistake")
     add("--operator", type=Path, help="credentials with which to save checkpoints and recover")
@@ -404,7 +404,7 @@ def set_up(options: argparse.Namespace) -> None:
         rng = random.Random(f"{options.fault_seed} hosts")
         for slot in rng.sample(slots, round(options.tuned * len(slots))):
             network.tune(slot, options.port + slot)
-        for slot in map(options.names.index, options.hidden):
+        for slot in map(options.names.index, options.undialable):
             network.hide(slot, options.port + slot)
 
 

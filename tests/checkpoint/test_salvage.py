@@ -36,11 +36,20 @@ from tests.ops.runs import run  # noqa: F401
     ],
 )
 def test_what_a_person_might_choose_is_saved(held, saved):
-    """A name, in capitals for a juror, its step and its root. `?` marks a copy that is in doubt."""
+    """A name, in capitals for a proven member, its step and its root. `?` marks a copy that is in
+    doubt."""
     survivors = [
-        Survivor(name, "run", juror, juror, "majority", int(step), (int(step), root.encode()))
+        Survivor(
+            name,
+            "run",
+            proven_member,
+            proven_member,
+            "majority",
+            int(step),
+            (int(step), root.encode()),
+        )
         for name, step, root in held.split()
-        for juror in [name.isupper()]
+        for proven_member in [name.isupper()]
     ]
     found = salvage._contenders(survivors, None)
     assert ["".join(each.agreeing) + "?" * bool(doubt) for each, doubt in found] == saved

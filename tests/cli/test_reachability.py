@@ -16,7 +16,7 @@ def site(tmp_path, monkeypatch):
     site.kill(*site.jobs)
 
 
-def test_status_names_the_hidden_and_the_single_point_of_failure(site):
+def test_status_names_the_undialable_and_the_single_point_of_failure(site):
     site.issue("a", "b", "c")
     site.start("a")
     # Nobody is at b's address, and c's leads to another worker.

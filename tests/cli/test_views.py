@@ -22,7 +22,7 @@ def test_doctor_counts_the_budgets_of_every_member_that_a_join_would_find(site, 
 
 
 def test_a_watch_tries_the_members_that_cannot_be_dialled_last(monkeypatch):
-    members = [MemberStatus(x, x, "eu", 0, False, False, hidden=x in "bc") for x in "abcd"]
+    members = [MemberStatus(x, x, "eu", 0, False, False, undialable=x in "bc") for x in "abcd"]
     last = types.SimpleNamespace(name="a", group=types.SimpleNamespace(members=members))
     monkeypatch.setattr(status, "_WATCH_S", 0)
     monkeypatch.setattr(status, "_ask", lambda addresses, _: addresses)

@@ -49,8 +49,8 @@ def test_no_gradient_counts_after_a_bit_flips_in_a_small_state(played):
     assert {host for host, each in result.workers.items() if each.reloads} == {"w1"}
 
 
-SOLE_JUROR = pytest.mark.xfail(
-    reason="until step 2 the founder is the only juror, so its flipped bit stops the others",
+SOLE_PROVEN_MEMBER = pytest.mark.xfail(
+    reason="until step 2 the founder is the only proven member, so its flip stops the others",
     raises=AssertionError,
     strict=False,
 )
@@ -58,7 +58,11 @@ SOLE_JUROR = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("host", "step"),
-    [("w1", None), ("w1", 1), *(pytest.param("w0", at, marks=SOLE_JUROR) for at in (None, 2))],
+    [
+        ("w1", None),
+        ("w1", 1),
+        *(pytest.param("w0", at, marks=SOLE_PROVEN_MEMBER) for at in (None, 2)),
+    ],
 )
 def test_a_bit_that_flips_in_a_runs_first_steps_is_repaired(played, host, step):
     flip = scenario.Corrupt(at_ms=0, hosts=(host,), from_step=step)
@@ -76,6 +80,6 @@ def test_a_pair_repairs_one_that_fell_behind_the_kept_updates(played):
     assert {host for host, each in result.workers.items() if each.reloads} == {"w0"}
 
 
-def test_a_pair_goes_on_if_its_only_juror_hangs_in_the_first_step(played):
+def test_a_pair_goes_on_if_its_only_proven_member_hangs_in_the_first_step(played):
     pause = scenario.Pause(at_ms=0, hosts=("w0",), for_ms=5000, trainer_only=True)
     assert played(replace(load("pair-falls-apart"), events=(pause,))).survivors == {"w0", "w1"}

@@ -19,10 +19,10 @@ from types import SimpleNamespace
 from swarmfill.transfer.fetch.check import Check
 from swarmfill.worker.life.auditing import Auditing
 
-assert Check.judge and Auditing.take_verdict
+assert Check.judge and Auditing.take_audit_result
 Check.judge = lambda self, ours: SimpleNamespace(wrong=set())
 # An audit that happens to fall within the admission would catch the wrong state as well.
-Auditing.take_verdict = lambda self, verdict: iter(())
+Auditing.take_audit_result = lambda self, audit result: iter(())
 """
 
 

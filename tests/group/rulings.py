@@ -5,7 +5,7 @@ import msgspec
 from swarmfill.group.allreduce.sums import Sum
 from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute, Flaw, Found
-from swarmfill.group.leader import jury
+from swarmfill.group.leader import selecting
 from swarmfill.group.log.records import Member, genesis
 
 LENGTHS = {"a": 8, "b": 12, "c": 16}
@@ -39,7 +39,7 @@ def ruled(
         ),
         0,
     )
-    return jury.rule(context.view, context.jury, total, remarks or {}, others)
+    return selecting.select(context.view, context.proven_ranks, total, remarks or {}, others)
 
 
 def with_length(letter):

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from swarmfill.group import events
-from swarmfill.group.messages import Petition, Send
+from swarmfill.group.messages import MembershipRequest, Send
 from tests.group.modelled_links import Group
 
 
@@ -20,10 +20,10 @@ def admitted(group):
     return any(each.member for each in group.heard(events.Standing))
 
 
-def test_a_petition_goes_through_the_nearest_sources_and_no_others(group):
+def test_a_request_goes_through_the_nearest_sources_and_no_others(group):
     group.nodes["j0"].command(events.Admit(), group.now)
     sends = [each for each in group.nodes["j0"].poll(group.now) if isinstance(each, Send)]
-    asked = {each.address for each in sends if isinstance(each.envelope.body, Petition)}
+    asked = {each.address for each in sends if isinstance(each.envelope.body, MembershipRequest)}
     assert asked == {"w0", "w1", "w2"}
 
 

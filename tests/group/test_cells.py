@@ -21,10 +21,10 @@ def rates_of(size, chance):
     return {f"w{number}": 25 ** chance.random() for number in range(size)}
 
 
-def planned(planner, rates, silent=(), absent=(), guests=(), hidden=(), length=8 << 20):
+def planned(planner, rates, silent=(), absent=(), guests=(), undialable=(), length=8 << 20):
     """The `silent` give no gradient, and the `absent` get no total either. A rate may be None."""
     names = tuple(rates)
-    trees = tree.refill({}, {name: region(name) for name in names if name not in hidden})
+    trees = tree.refill({}, {name: region(name) for name in names if name not in undialable})
     view = genesis(Member("", 0, "", ""), events.Found(0, "mean", 1, 0))
     view = replace(view, slots=names, trees=trees)
     receivers = [name for name in names if name not in absent]
@@ -157,12 +157,12 @@ def test_every_contributor_is_summed_once_whoever_comes_and_goes(seed):
     rates = rates_of(chance.choice((2, 5, 20, 70)), chance)
     for number in range(1000, 1020):
         share = chance.choice((0.0, 0.05, 0.4))
-        silent, absent, hidden, dead = (
+        silent, absent, undialable, dead = (
             [name for name in [*rates][1:] if chance.random() < share] for _ in range(4)
         )
         guest = f"w{number}"
-        view, plan = planned(planner, rates, silent, absent, [guest], hidden, length=1 << 20)
-        assert not stripes.owners(view, plan).keys() & {*silent, *absent, *hidden}
+        view, plan = planned(planner, rates, silent, absent, [guest], undialable, length=1 << 20)
+        assert not stripes.owners(view, plan).keys() & {*silent, *absent, *undialable}
         assert_each_stripe_has_one_tree(view, plan)
         rates = {name: rate for name, rate in rates.items() if name not in dead[:3]}
         rates[guest] = chance.choice((None, 25 ** chance.random()))

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from swarmfill.errors import ProtocolError, SwarmfillError
-from swarmfill.group.messages import Beat, Envelope, Send
+from swarmfill.group.messages import Envelope, Heartbeat, Send
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.net import frames
@@ -51,7 +51,7 @@ def test_damaged_messages_crash_nobody(seed, monkeypatch):
 
     def deliver_with_damage(sidecar, sender, send):
         body = send.envelope.body
-        if chance.random() < (0.02 if isinstance(body, Beat) else 0.3):
+        if chance.random() < (0.02 if isinstance(body, Heartbeat) else 0.3):
             tried.add(type(body))
             raw = msgspec.msgpack.decode(msgspec.msgpack.encode(send.envelope))
             raw[-1] = damaged(raw[-1], chance)

@@ -12,9 +12,9 @@ import uvloop
 
 from swarmfill import _native
 from swarmfill.bulk.streams import Counters
-from swarmfill.group.io import connection, links, parcels, step_streams
+from swarmfill.group.io import connection, large_payloads, links, step_streams
+from swarmfill.group.io.large_payloads import Piece, Sealed, Widen
 from swarmfill.group.io.links import Hello
-from swarmfill.group.io.parcels import Piece, Sealed, Widen
 from swarmfill.group.messages import Aside, Envelope
 from swarmfill.net import tcp
 from swarmfill.net.authority import throwaway_run
@@ -49,7 +49,7 @@ def test_payloads_keep_their_order_on_the_streams(play, monkeypatch, control, co
     pretend(monkeypatch, control)
     monkeypatch.setattr(connection, "_LOST_S", 60)
     monkeypatch.setattr(tcp, "window_bytes", lambda _: 100_000)
-    monkeypatch.setattr(parcels, "_SHARD_BYTES", 2 << 20)
+    monkeypatch.setattr(large_payloads, "_SHARD_BYTES", 2 << 20)
     chance = random.Random(0)
     sizes = (9_000_001, 0, 5, 1 << 20, (1 << 20) + 1, 3_000_000, 7, 2 << 20)
     sent = [(number, chance.randbytes(size)) for number, size in enumerate(sizes)]
@@ -223,14 +223,14 @@ async def with_streams(a, b):
     return made
 
 
-async def beating(ends, condition):
-    def beat():
+async def heartbeating(ends, condition):
+    def heartbeat():
         for end in ends:
             end.links.pulse()
             end.links.survey()
         return condition()
 
-    await until(beat)
+    await until(heartbeat)
 
 
 class Swallowing:
@@ -265,7 +265,7 @@ def test_lost_streams_lose_no_message_and_are_replaced(play, monkeypatch, fault)
                 outbound._outlet = Swallowing(outbound._outlet, fault)
         for (sender, receiver), (number, payload) in itertools.product(ways, sent):
             sender.links.send(receiver.address, numbered(number), payload)
-        await beating((a, b), lambda: len(a.got) == len(b.got) == len(sent))
+        await heartbeating((a, b), lambda: len(a.got) == len(b.got) == len(sent))
         assert a.got == b.got == sent
         await until(lambda: not any(made._unconfirmed for made in ways.values()))
         assert (await with_streams(a, b)).streams.outbound not in broken
@@ -284,7 +284,7 @@ def test_blocks_that_come_after_they_were_asked_for_again_change_nothing(play, m
         outbound._outlet = Swallowing(outlet, 1.0)
         b.on_message = lambda *message: kept.append(message[-1])
         a.links.send(b.address, numbered(0), payload)
-        await beating((a, b), lambda: kept)
+        await heartbeating((a, b), lambda: kept)
 
         def counted_bytes():
             counters = Counters(*inlet.counters())
@@ -314,7 +314,7 @@ def test_streams_serve_the_connection_that_replaces_theirs_and_end_without_one(p
         assert outbound.sent_bytes == before + len(payload)
         monkeypatch.setattr(links, "_SPARE_S", 0.05)
         a.links._open[b.address][0].link.abort()
-        await beating([a], lambda: made.streams.outbound is None)
+        await heartbeating([a], lambda: made.streams.outbound is None)
 
     play(story)
 
@@ -343,7 +343,7 @@ def test_the_main_stream_does_without_streams_until_either_end_can_dial(play, mo
         async def send():
             b.got.clear()
             a.links.send(b.address, numbered(0), payload)
-            await beating((a, b), lambda: b.got)
+            await heartbeating((a, b), lambda: b.got)
             assert b.got == [(0, payload)]
 
         await send()

@@ -36,7 +36,7 @@ def test_a_silent_voters_seat_stays_on_its_machine():
 def test_with_fewer_than_three_machines_the_run_still_survives_a_process():
     assert seated("a1 a2 a3") == "a1 a2 a3"
     assert seated("a1 a2 b1") == "a1 a2 b1"
-    assert seated("a1 a2 b1 c1", hidden={"b1", "c1"}) == "a1 a2 b1"
+    assert seated("a1 a2 b1 c1", undialable={"b1", "c1"}) == "a1 a2 b1"
 
 
 def test_no_machine_has_two_seats_and_the_choice_lasts():

@@ -151,7 +151,7 @@ def test_a_repaired_member_that_trails_the_head_is_waited_for_again(play):
         for _ in range(5):
             await group.train(others)
         assert watch.repairing
-        submit(events.Testimony(slow.step, b"", True, Lineage()))
+        submit(events.RootReport(slow.step, b"", True, Lineage()))
         await group.until(lambda: not watch.repairing)
 
     play(story)
@@ -174,7 +174,7 @@ def test_of_two_workers_with_one_name_one_is_told_however_slowly_they_take_turns
     play(story)
 
 
-def test_a_worker_that_lags_does_not_find_a_reachable_member_hidden(play, monkeypatch):
+def test_a_worker_that_lags_does_not_find_a_reachable_member_undialable(play, monkeypatch):
     async def lag():
         while True:
             time.sleep(2 * dialing.KNOCK_S)

@@ -1,4 +1,5 @@
-"""A learner behind a slow link, where the source's beats queue behind the updates that it feeds."""
+"""A learner behind a slow link, where the source's heartbeats queue behind the updates that it
+feeds."""
 
 import random
 import re
@@ -16,7 +17,7 @@ from swarmfill.group.node.machine import Node
 
 TICK_S = 0.02
 STEP_TICKS = 20
-BEAT_BYTES = 100
+HEARTBEAT_BYTES = 100
 
 
 class Pair:
@@ -82,7 +83,10 @@ class Pair:
             return
         self.credit_bytes += self.bytes_per_s * TICK_S
         self.learner.heard("w0", 0.01, True, self.now)
-        while self.queue and (size := BEAT_BYTES + len(self.queue[0].payload)) <= self.credit_bytes:
+        while (
+            self.queue
+            and (size := HEARTBEAT_BYTES + len(self.queue[0].payload)) <= self.credit_bytes
+        ):
             self.credit_bytes -= size
             send = self.queue.popleft()
             self.learner.receive("w0", "w0", send.envelope, send.payload, self.now)
@@ -105,7 +109,7 @@ def test_it_is_refused_with_the_rates_after_a_few_updates(update_s, backlog_step
     assert carried < needed / 2
 
 
-def test_a_pull_that_starves_the_updates_and_their_beats_is_held():
+def test_a_pull_that_starves_the_updates_and_their_heartbeats_is_held():
     pair = Pair(160_000, 800_000)
     pair.follow(2, pulled=False)
     pair.run(3, pair.behind)

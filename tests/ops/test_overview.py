@@ -19,7 +19,7 @@ import swarmfill
 from swarmfill.cli import status_page
 from swarmfill.group.link_times import DOWN, UP, LinkTimes
 from swarmfill.group.log.records import Member, Record
-from swarmfill.group.members.chronicle import Departures
+from swarmfill.group.members.change_log import Departures
 from swarmfill.ops import wire
 from swarmfill.ops.overview import overview
 from swarmfill.ops.report import RELEASE, Join, Report

@@ -254,9 +254,11 @@ def test_revoke_waits_for_a_member_that_cannot_be_dialled(run, monkeypatch):
     with run.found("a") as a:
         status = run.ask(a, wire.AskStatus(), wire.Status)
         replace, real, waits = msgspec.structs.replace, revoking.ask, []
-        hidden = replace(status.group.members[0], name="b", address="127.0.0.1:1", hidden=True)
+        undialable = replace(
+            status.group.members[0], name="b", address="127.0.0.1:1", undialable=True
+        )
         status = replace(
-            status, group=replace(status.group, members=(*status.group.members, hidden))
+            status, group=replace(status.group, members=(*status.group.members, undialable))
         )
         signed = revocation.Revocations(run.file.parent / "authority/run.pem")
         signed.add([run.authority.revoke("thief")])
@@ -272,7 +274,7 @@ def test_revoke_waits_for_a_member_that_cannot_be_dialled(run, monkeypatch):
         with monkeypatch.context() as patch:
             patch.setattr(revoking, "CONFIRM_S", 0)
             outcome = asyncio.run(revoking.spread(signed, {a.address: status}, operator))
-        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": hidden.address})
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": undialable.address})
         assert asyncio.run(revoking.spread(signed, {a.address: status}, operator)).enforced
         assert own.revocations.covers("thief")
 
@@ -281,8 +283,10 @@ def test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it(run, mon
     with run.found("a") as a:
         status = run.ask(a, wire.AskStatus(), wire.Status)
         replace, real = msgspec.structs.replace, revoking.ask
-        hidden = replace(status.group.members[0], name="b", address="127.0.0.1:1", hidden=True)
-        members = *status.group.members, hidden
+        undialable = replace(
+            status.group.members[0], name="b", address="127.0.0.1:1", undialable=True
+        )
+        members = *status.group.members, undialable
         status = replace(status, group=replace(status.group, members=members))
         copy = Credentials.load(run.keys["b"])
         copy.revocations.add([run.authority.revoke("thief")])
@@ -295,7 +299,7 @@ def test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it(run, mon
         monkeypatch.setattr(revoking, "CONFIRM_S", 0)
         assert asyncio.run(trust.exchange([a.address], copy)) == 1  # As `pull` does.
         outcome = asyncio.run(revoking.spread(copy.revocations, {a.address: status}, copy))
-        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": hidden.address})
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": undialable.address})
 
 
 def test_a_renewal_whose_key_comes_later_is_taken_up(run, tmp_path):

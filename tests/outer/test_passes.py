@@ -114,13 +114,13 @@ def test_rows_of_any_values_are_the_tensor_codes(variant, precision, bits):
 
 @pytest.mark.parametrize("bits", [2, 4])
 def test_the_largest_offer_is_the_tensor_codes(variant, bits):
-    part, rows, verdicts = torch.zeros(2, 64), np.zeros((1, row_bytes(bits)), np.uint8), set()
+    part, rows, screenings = torch.zeros(2, 64), np.zeros((1, row_bytes(bits)), np.uint8), set()
     for scale in np.linspace(0.98e18, 1.02e18, 50):
         live = torch.full((64,), scale * (2**bits - 1) / 2)
         _, norm = Passes(variant).offer(part.numpy(), live.numpy(), rows, bits)
         assert math.isfinite(norm) == (rule.Rule(bits, 1, 0).offer(part[0], live) is not None)
-        verdicts.add(math.isfinite(norm))
-    assert verdicts == {False, True}
+        screenings.add(math.isfinite(norm))
+    assert screenings == {False, True}
 
 
 @pytest.mark.parametrize("bits", [2, 4])

@@ -13,8 +13,8 @@ from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.packing import Packer
 from swarmfill.outer.passes import Passes
 from swarmfill.outer.schedule import Schedule
+from swarmfill.outer.screening import Claim, Offered
 from swarmfill.outer.state import OuterState
-from swarmfill.outer.verdict import Claim, Offered
 
 LENGTHS = [130, 130, 129, 130, 129]
 

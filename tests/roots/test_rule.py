@@ -45,7 +45,7 @@ def test_the_logged_root_stands_against_any_number():
     assert (finding.root, finding.repaired) == (b"x", ("a", "b"))
 
 
-def test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since():
+def test_copies_second_the_only_proven_member_against_a_member_that_has_matched_it_since():
     copy = {"since": 7, "matched": STEP, "donor": "a", "compared": False}
     claims = [
         computed("a", b"x", 0, matched=6),
@@ -67,7 +67,7 @@ def drawn(chance, count):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_sound_state_is_overwritten_on_one_voice_and_the_order_does_not_matter(seed):
+def test_no_sound_state_is_overwritten_on_one_independent_vote_and_the_order_does_not_matter(seed):
     chance = random.Random(seed)
     for _ in range(200):
         claims = drawn(chance, chance.randint(1, 6))

@@ -18,7 +18,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.optim.swa_utils import AveragedModel
 
 from swarmfill import ConfigError, LayoutMismatch, NotReproducible, UnsupportedValue
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import AuditResult
 from swarmfill.state import restoring
 from swarmfill.torch import DiLoCo, Quantized, Replica, optim
 from swarmfill.worker.checking.differences import Differences
@@ -414,7 +414,7 @@ def test_a_difference_is_named_as_the_program_knows_it():
     joiner[-1]._optimizers["optimizer"].param_groups[0]["eps"] = 0.1
     ours, theirs = Differences("b"), Differences("a")
     for each in (ours, theirs):
-        each.note(Verdict(14, None))
+        each.note(AuditResult(14, None))
     ours.take(joiner[-1].state, 14, rank=1)
     ours.hear(msgspec.structs.replace(theirs.take(first[-1].state, 14, rank=0), peers=("a",)))
     ours.explain(error := NotReproducible("A tie."))

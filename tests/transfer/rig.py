@@ -72,8 +72,8 @@ class Member:
 class Follower:
     """The `Directory` of a standby or a joiner, which follows the run and is no member."""
 
-    def __init__(self, jurors: int = 1, stopped: bool = False) -> None:
-        self._credit = RUN, False, jurors, stopped
+    def __init__(self, proven_members: int = 1, stopped: bool = False) -> None:
+        self._credit = RUN, False, proven_members, stopped
 
     def run_id(self) -> None:
         return None

@@ -79,7 +79,7 @@ def test_a_donor_that_has_not_been_read_since_its_state_grew_serves_the_new_layo
     asyncio.run(ask())
 
 
-def test_a_joiner_hears_when_the_jury_has_shrunk(rig):
+def test_a_joiner_hears_when_proven_members_have_gone(rig):
     stayer, leaver = rig.start(STATE, STATE)
 
     async def ask():
@@ -87,7 +87,9 @@ def test_a_joiner_hears_when_the_jury_has_shrunk(rig):
             rig.kill(leaver)
             rig.members.remove(leaver)
             stayer.publish(STATE | {"step": 6})
-            return first.credit.jurors, (await heard(link, wire.Opened)).credit.jurors
+            return first.credit.proven_members, (
+                await heard(link, wire.Opened)
+            ).credit.proven_members
 
     assert asyncio.run(ask()) == (2, 1)
 
@@ -238,11 +240,11 @@ def test_a_corrupt_donor_of_one_part_is_outvoted_and_only_that_part_fetched_agai
     assert pulled.outvoted == ("w0",) and pulled.bytes_by_source["w0"] > pulled.state_bytes / 2
 
 
-def test_the_next_donor_is_not_blamed_on_the_corrupt_ones_word_while_a_juror_is_late(
+def test_the_next_donor_is_not_blamed_on_the_corrupt_ones_word_while_a_proven_member_is_late(
     rig, monkeypatch
 ):
-    """A witness that is asked to be a donor is no juror until it has answered again. Here w1 is
-    not heard until the part has come from w2, and only w0 has been there to judge it."""
+    """A witness that is asked to be a donor is no proven member until it has answered again. Here
+    w1 is not heard until the part has come from w2, and only w0 has been there to judge it."""
     hear, outlook, mend, released, mends = (
         Roster._hear,
         Check.outlook,

@@ -76,10 +76,10 @@ def test_witnesses_rest_once_all_have_answered_for_a_step_that_can_be_checked():
     assert not check.has_enough()
 
 
-def verdict(check, ours, theirs, jurors, alone=False):
+def verdict(check, ours, theirs, proven_members, alone=False):
     """None if there are too few witnesses. Only the roots that were asked for are told."""
     for _ in range(len(ours) + 2):
-        check.assign(jurors, [name for name in theirs if name not in jurors], alone)
+        check.assign(proven_members, [name for name in theirs if name not in proven_members], alone)
         for name, of in check.watched.items():
             check.heard(name, 5, {part_group: theirs[name][part_group] for part_group in of})
         if check.outlook() is not Outlook.READY:
@@ -161,16 +161,18 @@ def test_the_joiner_waits_at_its_step_while_a_part_group_of_that_step_may_land()
 def test_one_corrupt_member_gets_no_wrong_part_group_through_and_is_the_one_blamed(seed):
     dice = random.Random(seed)
     names, count = "abcdef"[: dice.randint(2, 6)], dice.randint(2, 8)
-    jurors, bad = dice.sample(names, dice.randint(2, len(names))), dice.choice(names)
+    proven_members, bad = dice.sample(names, dice.randint(2, len(names))), dice.choice(names)
     sources = [dice.sample(names, dice.choice((1, 1, 2)) if b else 1) for b in range(count)]
     sources = ["".join(each) for each in sources]
     theirs = {name: [b"right"] * count for name in names}
     theirs[bad] = [dice.choice((b"right", b"wrong")) for _ in range(count)]
     ours = [theirs[bad][b] if bad in sources[b] else b"right" for b in range(count)]
     wrong = {part_group for part_group in range(count) if ours[part_group] == b"wrong"}
-    faults = verdict(Check(landed(*sources)), ours, theirs, jurors, alone=dice.random() < 0.3)
+    faults = verdict(
+        Check(landed(*sources)), ours, theirs, proven_members, alone=dice.random() < 0.3
+    )
     assert faults.wrong >= wrong and not faults.own
-    if len(jurors) > 2:
+    if len(proven_members) > 2:
         assert (faults.wrong, faults.corrupt) == (wrong, {bad} if wrong else set())
 
 
@@ -186,7 +188,7 @@ def test_a_donor_that_gave_a_wrong_part_vouches_alone_for_nothing():
 
 @pytest.mark.parametrize("donors", ["abc", "bac"], ids=["corrupt first", "healthy first"])
 def test_a_donor_that_only_the_corrupt_disagreed_with_is_not_reported(donors):
-    """The third juror comes only after both of the others have been blamed."""
+    """The third proven member comes only after both of the others have been blamed."""
     theirs = {"a": [b"right", b"wrong"], "b": [b"right"] * 2, "c": [b"right"] * 2}
     check = Check(ledger := landed("c", "c"))
     for donor in donors:
@@ -198,7 +200,7 @@ def test_a_donor_that_only_the_corrupt_disagreed_with_is_not_reported(donors):
 
 
 @pytest.mark.parametrize("wrong", "ab")
-def test_a_donor_that_was_blamed_while_the_third_juror_was_late_is_cleared_by_it(wrong):
+def test_a_donor_that_was_blamed_while_the_third_proven_member_was_late_is_cleared_by_it(wrong):
     theirs = {name: [b"right", b"wrong" if name == wrong else b"right"] for name in "abc"}
     check, pair = Check(ledger := landed("c", "b")), {name: theirs[name] for name in "ab"}
     assert verdict(check, theirs["b"], pair, [*"ab"]).corrupt == {"b"} and not check.cleared
@@ -209,8 +211,8 @@ def test_a_donor_that_was_blamed_while_the_third_juror_was_late_is_cleared_by_it
 
 
 @pytest.mark.parametrize("own", [False, True], ids=["another joiner's", "the joiner's own"])
-def test_bytes_that_cannot_be_traced_to_a_member_need_two_jurors(own):
-    """The one juror may be where they came from."""
+def test_bytes_that_cannot_be_traced_to_a_member_need_two_proven_members(own):
+    """The one proven member may be where they came from."""
     ledger = ledger_of(2, 5, "b")
     if own:
         ledger.presume()
@@ -231,7 +233,7 @@ def test_a_witness_that_is_wrong_about_one_part_group_vouches_alone_for_no_other
     assert verdict(check, ours, theirs, [*"bde"]).wrong == {2}
 
 
-def test_a_donor_vouches_for_itself_only_if_it_is_the_whole_jury():
+def test_a_donor_vouches_for_itself_only_if_it_is_the_only_proven_member():
     ours = [b"common", b"part"]
     assert verdict(Check(landed("a", "a")), ours, {"a": ours}, ["a"]) is None
     assert verdict(Check(landed("a", "a")), ours, {"a": ours, "b": ours}, ["a"]) is None

@@ -61,7 +61,7 @@ def say(roster, address, kind, *fields, **more):
 
 
 def answer(roster, address, size=3, step=5, members=(), run=b"run", lacking=None, **credit):
-    credit = wire.Credit(**{"jurors": size} | credit)
+    credit = wire.Credit(**{"proven_members": size} | credit)
     say(roster, address, wire.Reached, step, 0.0, 0.0, 1, lacking=lacking)
     say(roster, address, wire.Opened, run, credit, members, b"layout", 100, 1, 1)
     poll(roster)
@@ -97,7 +97,7 @@ def test_a_member_of_another_run_neither_serves_nor_votes():
     roster = start("ab", run=b"run")
     answer(roster, "a")
     answer(roster, "b", run=b"other")
-    assert [each.name for each in roster.donors] == roster.jurors == ["a"]
+    assert [each.name for each in roster.donors] == roster.proven_members == ["a"]
     assert "another run" in roster.explain("no")
 
 
@@ -113,11 +113,11 @@ def test_a_certificate_of_another_run_is_named_even_while_its_address_is_dialled
         roster.explain("no member can serve")
 
 
-def test_a_new_juror_is_asked_before_the_dead_that_an_earlier_pull_heard_of():
+def test_a_new_proven_member_is_asked_before_the_dead_that_an_earlier_pull_heard_of():
     roster = Roster(terms("a"), Line, 0)
     roster.wanted_donors, roster.known = -1, dict.fromkeys("bcdefghijklm")
     poll(roster)
-    answer(roster, "a", size=1, members=("new",), juror=False)
+    answer(roster, "a", size=1, members=("new",), proven_member=False)
     poll(roster, LATER_S)
     assert "new" in roster.members
 
@@ -146,15 +146,15 @@ def test_another_joiner_is_no_donor_of_everything_and_no_witness():
     roster = start("ab")
     answer(roster, "a")
     answer(roster, "b", lacking=((0, 1),))
-    assert [each.name for each in roster.donors] == roster.jurors == ["a"]
+    assert [each.name for each in roster.donors] == roster.proven_members == ["a"]
 
 
 def test_the_corrupt_serve_no_more_and_witness_only_if_the_others_are_too_few():
     roster = group("abc")
     roster.shunned.add("a")
-    assert [each.name for each in roster.suppliers] == roster.jurors == ["b", "c"]
+    assert [each.name for each in roster.suppliers] == roster.proven_members == ["b", "c"]
     roster.slow.add("b")
-    assert roster.jurors == ["a", "b", "c"]
+    assert roster.proven_members == ["a", "b", "c"]
 
 
 def test_other_members_become_donors_only_when_no_neighbor_can_serve():
@@ -180,7 +180,7 @@ def test_a_member_that_is_cut_off_cannot_vouch_alone():
 
 
 @pytest.mark.parametrize("reloading", [False, True])
-def test_a_juror_vouches_alone_only_if_the_others_say_that_they_hold_nothing(reloading):
+def test_a_proven_member_vouches_alone_only_if_the_others_say_that_they_hold_nothing(reloading):
     roster = start("ab")
     say(roster, "b", wire.Refused, "it has no state", reloading=reloading)
     answer(roster, "a", size=2)
@@ -196,7 +196,7 @@ def test_roots_of_another_step_do_not_count():
     assert ballot.poll(check.LAST_VOTE_S + 1) and not ballot.root
 
 
-def test_every_order_of_every_vote_gives_the_root_with_most_voices_or_refuses():
+def test_every_order_of_every_vote_gives_the_root_with_most_independent_votes_or_refuses():
     for count in (1, 2, 3, 4, 5):
         for words in itertools.product("xyz", repeat=count):
             ballot = Ballot(group("abcde"[:count]))
@@ -206,7 +206,7 @@ def test_every_order_of_every_vote_gives_the_root_with_most_voices_or_refuses():
                     assert cast >= min(3, count)
                     (best, most), *others = Counter(words[:cast]).most_common()
                     assert ballot.roots[WHOLE].decode() == best
-                    assert all(voices < most for _, voices in others)
+                    assert all(independent_votes < most for _, independent_votes in others)
                     break
             else:
                 (_, most), (_, next_most) = Counter(words).most_common(2)
@@ -244,7 +244,7 @@ def test_two_of_three_are_a_majority_once_the_third_is_overdue():
 def test_newcomers_serve_but_have_no_vote():
     roster = start("abcd")
     for name in "abcd":
-        answer(roster, name, size=1, juror=name == "d")
+        answer(roster, name, size=1, proven_member=name == "d")
     ballot = Ballot(roster)
     for name in "abc":
         ballot.cast(name, "wrong")
@@ -254,21 +254,21 @@ def test_newcomers_serve_but_have_no_vote():
 
 
 def test_one_copy_is_salvaged_only_from_a_stopped_group():
-    for salvage, stopped, juror in itertools.product((False, True), repeat=3):
-        ballot = Ballot(group("a", salvage, size=3, stopped=stopped, juror=juror))
+    for salvage, stopped, proven_member in itertools.product((False, True), repeat=3):
+        ballot = Ballot(group("a", salvage, size=3, stopped=stopped, proven_member=proven_member))
         ballot.cast("a", "x")
         assert bool(ballot.root) == (salvage and stopped)
 
 
-def test_a_checkpoint_takes_the_word_of_the_one_juror_that_can_be_dialled():
+def test_a_checkpoint_takes_the_word_of_the_one_proven_member_that_can_be_dialled():
     roster = start("a", salvage=True)
     answer(roster, "a", seniors=(("a", "a"), ("b", "b"), ("c", "c")))
     poll(roster)
     for name in "bc":
         roster.members[name].line.rtt_s = math.inf
-    for now, jury_size in (1, 3), (6, 1):
+    for now, proven_count in (1, 3), (6, 1):
         poll(roster, now)
-        assert roster.jury_size == jury_size
+        assert roster.proven_count == proven_count
 
 
 def test_a_salvage_goes_to_the_survivor_with_the_newest_step():
@@ -280,11 +280,11 @@ def test_a_salvage_goes_to_the_survivor_with_the_newest_step():
 
 
 def witnessed(words, count, step=5):
-    """The first member is no juror."""
+    """The first member is no proven member."""
     join = Witnessing(terms("abc", min_step=5), Line, None, Calls(), 0)
     join.tick(0)
     for name in "abc":
-        answer(join.roster, name, size=2, juror=name != "a")
+        answer(join.roster, name, size=2, proven_member=name != "a")
     task = join.roots(count)
     for now in range(int(FIRST_ANSWER_S) + 3):
         try:
@@ -298,7 +298,7 @@ def witnessed(words, count, step=5):
     raise AssertionError("it waits without end")
 
 
-def test_only_jurors_witness_a_replay_and_no_more_than_are_wanted():
+def test_only_proven_members_witness_a_replay_and_no_more_than_are_wanted():
     assert witnessed("xyz", 1) == (5, [whole_root(roots("y"))])
     assert witnessed("xyz", 3) == (5, [whole_root(roots(word)) for word in "yz"])
 
@@ -310,16 +310,18 @@ def test_a_witness_is_waited_for_only_once_its_host_has_answered(rtt_s, waits):
     join.roster.members["a"].line.rtt_s = rtt_s
     next(task := join.roots(1))
     join.tick(LATER_S)
-    with contextlib.nullcontext() if waits else pytest.raises(JoinRefused, match="no juror"):
+    with (
+        contextlib.nullcontext() if waits else pytest.raises(JoinRefused, match="no proven member")
+    ):
         next(task)
 
 
 def test_a_root_from_before_the_replay_is_no_witness():
-    with pytest.raises(JoinRefused, match="no juror vouched"):
+    with pytest.raises(JoinRefused, match="no proven member vouched"):
         witnessed("xxx", 1, step=4)
 
 
-def test_a_juror_that_is_contacted_again_has_one_vote():
+def test_a_proven_member_that_is_contacted_again_has_one_vote():
     roster = group("abc")
     ballot = Ballot(roster)
     ballot.cast("a", "wrong")
@@ -334,11 +336,11 @@ def test_a_juror_that_is_contacted_again_has_one_vote():
     assert ballot.roots == roots("right") and ballot.witnesses == ["b", "c"]
 
 
-def juror_standby_and_copy(words):
+def proven_member_standby_and_copy(words):
     roster = start("ast", salvage=True)
     answer(roster, "a", size=1, seniors=(("a", "a"),))
-    answer(roster, "s", size=1, juror=False)
-    answer(roster, "t", size=1, juror=False, compared=False, donor="a")
+    answer(roster, "s", size=1, proven_member=False)
+    answer(roster, "t", size=1, proven_member=False, compared=False, donor="a")
     ballot = Ballot(roster)
     for name, word in zip("ast", words, strict=True):
         ballot.cast(name, word)
@@ -346,9 +348,9 @@ def juror_standby_and_copy(words):
 
 
 def test_a_copy_is_no_witness_for_its_donor_but_is_one_against_it():
-    assert juror_standby_and_copy("xyx") == (["a"], {"s"})
-    assert juror_standby_and_copy("xxx") == (["a", "s"], set())
-    assert juror_standby_and_copy("xyy") == (["s", "t"], {"a"})
+    assert proven_member_standby_and_copy("xyx") == (["a"], {"s"})
+    assert proven_member_standby_and_copy("xxx") == (["a", "s"], set())
+    assert proven_member_standby_and_copy("xyy") == (["s", "t"], {"a"})
 
 
 @pytest.mark.parametrize("source", ["a", "gone"])
@@ -356,7 +358,7 @@ def test_a_copy_of_a_mere_copy_is_no_second_witness(source):
     """If b's donor has restarted as a and copied it back, each names the other."""
     roster = start("ab", salvage=True)
     for name, donor in (("a", "b"), ("b", source)):
-        answer(roster, name, size=1, juror=False, stopped=True, compared=False, donor=donor)
+        answer(roster, name, size=1, proven_member=False, stopped=True, compared=False, donor=donor)
     ballot = Ballot(roster)
     for name in "ab":
         ballot.cast(name, "x")
@@ -383,7 +385,7 @@ def test_a_stopped_run_is_taken_if_no_other_answers_and_given_up_once_one_does()
 
 
 @pytest.mark.parametrize("salvage", [False, True])
-def test_jurors_whose_certificates_have_ended_are_not_waited_for(salvage):
+def test_proven_members_whose_certificates_have_ended_are_not_waited_for(salvage):
     def dial(address):
         line = Line(address)
         if address != "a":
@@ -398,7 +400,7 @@ def test_jurors_whose_certificates_have_ended_are_not_waited_for(salvage):
 
 
 @pytest.mark.parametrize("order", ["abc", "bca"])
-def test_of_two_runs_that_train_only_that_with_more_jurors_is_heard(order):
+def test_of_two_runs_that_train_only_that_with_more_proven_members_is_heard(order):
     roster = start("abc")
     for name in order:
         former = {"run": b"former", "size": 1, "step": 300} if name == "a" else {}

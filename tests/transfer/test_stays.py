@@ -208,13 +208,15 @@ def test_a_standby_with_a_tenth_to_spare_can_be_the_authority(rig):
         assert same(ours, STATE) and pulled.root == root_of(Tree(STATE).capture())
 
 
-@pytest.mark.parametrize(("wrong", "witnesses"), [("", 3), ("a standby", 2), ("the juror", 2)])
+@pytest.mark.parametrize(
+    ("wrong", "witnesses"), [("", 3), ("a standby", 2), ("the proven member", 2)]
+)
 @pytest.mark.usefixtures("unhurried")
-def test_standbys_back_a_lone_juror_or_outvote_it(rig, wrong, witnesses):
+def test_standbys_back_a_lone_proven_member_or_outvote_it(rig, wrong, witnesses):
     other = stamp(make_state(6, SIZE) | {"step": 5})
-    (juror,) = rig.start(other if wrong == "the juror" else STATE)
+    (proven_member,) = rig.start(other if wrong == "the proven member" else STATE)
     with standbys(rig, other if wrong == "a standby" else STATE, STATE) as held:
-        with rig.puller([juror, *held], salvage=True) as puller:
+        with rig.puller([proven_member, *held], salvage=True) as puller:
             pulled = puller.pull(Tree(ours := blank(STATE)))
         assert same(ours, STATE) and len(pulled.witnesses) == witnesses
 

@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import swarmfill
-from swarmfill.group.events import EVERYTHING, TURN, Spot
+from swarmfill.group.events import EVERYTHING, FULL_PASS, ScrubRange
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from swarmfill.worker.checking import hasher as hashing
@@ -32,7 +32,7 @@ def test_a_wild_gradient_between_audits_is_checked_before_it_counts(run, monkeyp
 
 
 def test_a_hash_that_ended_before_a_bit_flipped_does_not_clear_a_wild_gradient(run, monkeypatch):
-    def hash_at_once(hasher, capture, spot):
+    def hash_at_once(hasher, capture, scrub_range):
         hasher.start(capture)
         wait(hasher._running.values())
 
@@ -49,7 +49,7 @@ def test_a_hash_that_ended_before_a_bit_flipped_does_not_clear_a_wild_gradient(r
     assert (run.states["a"]["w"] == 0.5).all()
 
 
-def test_a_flip_that_no_gradient_shows_is_found_by_a_spot(run, monkeypatch):
+def test_a_flip_that_no_gradient_shows_is_found_by_a_scrub_range(run, monkeypatch):
     monkeypatch.setattr(Hasher, "cost_s", 0.03)
     monkeypatch.setattr(Hasher, "setup_s", 0.0)
     monkeypatch.setattr(Run, "gradient", lambda *_: np.zeros(1000, np.float32))
@@ -62,22 +62,29 @@ def test_a_flip_that_no_gradient_shows_is_found_by_a_spot(run, monkeypatch):
 
 @settings(deadline=None)
 @given(
-    st.integers(0, 1 << 40), st.integers(0, 1 << 20), st.sets(st.integers(1, TURN - 1), max_size=4)
+    st.integers(0, 1 << 40),
+    st.integers(0, 1 << 20),
+    st.sets(st.integers(1, FULL_PASS - 1), max_size=4),
 )
-def test_the_spots_of_a_turn_cover_every_byte_once(size, start, cuts):
-    edges = itertools.pairwise([0, *sorted(cuts), TURN])
-    found = sorted(each for a, b in edges for each in ranges(Spot(start + a, b - a), size))
+def test_the_scrub_ranges_of_a_turn_cover_every_byte_once(size, start, cuts):
+    edges = itertools.pairwise([0, *sorted(cuts), FULL_PASS])
+    found = sorted(each for a, b in edges for each in ranges(ScrubRange(start + a, b - a), size))
     assert [a for a, _ in found] + [size] == [0] + [b for _, b in found]
 
 
-def test_one_spot_of_a_turn_sees_a_bit_and_every_spot_sees_a_value():
+def test_one_scrub_range_of_a_turn_sees_a_bit_and_every_scrub_range_sees_a_value():
     state = {"a": np.zeros(3001, np.uint8), "b": np.zeros(70 << 20, np.uint8), "rate": 1}
-    tree, spots = Tree(state), [Spot(77 + n * TURN // 8, TURN // 8) for n in range(8)]
+    tree, scrub_ranges = (
+        Tree(state),
+        [ScrubRange(77 + n * FULL_PASS // 8, FULL_PASS // 8) for n in range(8)],
+    )
     with contextlib.closing(Hasher()) as hasher:
-        usual = [hasher.root(tree, spot) for spot in spots]
+        usual = [hasher.root(tree, scrub_range) for scrub_range in scrub_ranges]
 
         def differing():
-            return sum(hasher.root(tree, s) != root for s, root in zip(spots, usual, strict=True))
+            return sum(
+                hasher.root(tree, s) != root for s, root in zip(scrub_ranges, usual, strict=True)
+            )
 
         for name, place in ("a", 0), ("a", -1), ("b", 40 << 20), ("b", -1):
             state[name][place] ^= 1

@@ -192,7 +192,7 @@ def test_a_worker_that_ends_around_a_repair_holds_its_step(
     trainer = Trainer(seed=9)
     with group.enter("x", trainer, swarmfill.standby, parts=None) as standby:
         life = standby._engine.life
-        life.credence.strikes = int(outvoted)
+        life.verification.strikes = int(outvoted)
         held = {"old": (standby.step, contents(trainer.state))}
         group.pass_steps(3)
 

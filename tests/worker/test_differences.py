@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import AuditResult
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.worker.checking import differences
@@ -63,9 +63,9 @@ def test_fingerprints_may_come_first_and_only_those_of_the_step_count():
     states = [new_state() for _ in range(3)]
     states[1]["arrays"]["first"][0] = states[2]["arrays"]["last"][0] = 1
     for step, state in enumerate(states[1:], 1):
-        theirs.note(Verdict(step, b"root", outvoted=("a",)))
+        theirs.note(AuditResult(step, b"root", outvoted=("a",)))
         ours.hear(theirs.take(Tree(state), step, rank=0))
-    ours.note(Verdict(2, b"root", outvoted=("a",)))
+    ours.note(AuditResult(2, b"root", outvoted=("a",)))
     assert ours.take(Tree(states[0]), 2, rank=5) is None
     ours.explain(error := swarmfill.NotReproducible("It differs."))
     assert str(error).endswith("in 'arrays.last'.")

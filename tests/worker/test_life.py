@@ -66,12 +66,12 @@ def test_a_joiner_that_finds_no_witness_answers_an_audit_and_tries_again():
         tell(effect)
 
     def refuse_until_heard(effect):
-        if any(each.root == root(7) for each in world.told(events.Testimony)):
+        if any(each.root == root(7) for each in world.told(events.RootReport)):
             return witness(effect)
         if world.head == 6:
             world.head = 7
-            world.news += [standing(7, audited=True, sole_juror="w0"), stepped(7)]
-        return JoinRefused("no juror vouched")
+            world.news += [standing(7, audited=True, sole_proven_member="w0"), stepped(7)]
+        return JoinRefused("no proven member vouched")
 
     world.tell, world.witness = step_before_admission, refuse_until_heard
     world.run(life.join())
@@ -80,8 +80,8 @@ def test_a_joiner_that_finds_no_witness_answers_an_audit_and_tries_again():
 
 def test_a_joiner_that_finds_no_witness_tries_for_a_while_and_is_then_refused():
     world = World(snapshot=5, head=6)
-    world.witness = lambda effect: JoinRefused("no juror vouched")
-    with pytest.raises(JoinRefused, match="no juror vouched"):
+    world.witness = lambda effect: JoinRefused("no proven member vouched")
+    with pytest.raises(JoinRefused, match="no proven member vouched"):
         world.run(Life().join())
     assert 10 < world.clock(None) < 11
 
@@ -96,7 +96,7 @@ def test_a_joiner_does_not_blame_its_apply_for_a_donor_that_was_outvoted():
 
     def admit(effect):
         if isinstance(effect.command, events.Admit):
-            world.news.append(events.Verdict(5, b"other", seconded=0))
+            world.news.append(events.AuditResult(5, b"other", seconded=0))
 
     world.pull, world.tell = outvoted, admit
     with pytest.raises(JoinRefused, match="differs from the group's"):
@@ -171,7 +171,7 @@ def flip_once(world):
 def test_an_outvoted_member_withholds_its_gradient_and_repairs_itself():
     world, life = member()
     flip_once(world)
-    world.news.append(events.Verdict(6, root(6)))
+    world.news.append(events.AuditResult(6, root(6)))
     assert world.run(commit(life, b"tainted")).reloaded
     assert b"tainted" not in [c.payload for c in world.told(events.Contribute)]
     assert life.rank is not None
@@ -181,7 +181,7 @@ def test_a_repair_compares_its_own_step_first_and_pulls_anew_if_that_fails():
     """On the way it follows through a time at which no member held the state."""
     world, life = member()
     flip_once(world)
-    world.news.append(events.Verdict(6, root(6)))
+    world.news.append(events.AuditResult(6, root(6)))
 
     def pull(effect, ordinary=world.pull):
         if not effect.intact:
@@ -206,7 +206,7 @@ def test_a_standby_that_was_needed_enters_though_another_was_quicker():
 
 def test_a_tie_stops_the_worker():
     world, life = member()
-    world.news.append(events.Verdict(6, None))
+    world.news.append(events.AuditResult(6, None))
     with pytest.raises(NotReproducible, match="none has a majority"):
         world.run(commit(life, b""))
 
@@ -221,7 +221,7 @@ def test_a_dropped_member_replays_is_checked_and_asks_again():
     assert (result.used, result.reloaded, life.rank) == (False, False, 1)
 
 
-def dropped_beside_a_juror_that_differs(verdict):
+def dropped_beside_a_proven_member_that_differs(audit_result):
     """The group audits its next step once the worker disputes."""
     world, life = member(World(snapshot=5, head=6))
     world.head += 1
@@ -230,8 +230,8 @@ def dropped_beside_a_juror_that_differs(verdict):
     tell = world.tell
 
     def audit(effect):
-        if isinstance(effect.command, events.Testimony) and effect.command.disputes:
-            world.news += [verdict(world.head), stepped(world.head + 1)]
+        if isinstance(effect.command, events.RootReport) and effect.command.disputes:
+            world.news += [audit_result(world.head), stepped(world.head + 1)]
             world.head += 1
         tell(effect)
 
@@ -239,66 +239,80 @@ def dropped_beside_a_juror_that_differs(verdict):
     return world, life
 
 
-def test_a_proven_member_is_not_overwritten_on_one_jurors_word():
-    world, life = dropped_beside_a_juror_that_differs(
-        lambda step: events.Verdict(step, b"other", sole="w0", against=("",), seconded=None)
+def test_a_proven_member_is_not_overwritten_on_one_proven_members_word():
+    world, life = dropped_beside_a_proven_member_that_differs(
+        lambda step: events.AuditResult(step, b"other", sole="w0", against=("",), seconded=None)
     )
-    with pytest.raises(NotReproducible, match="only juror"):
+    with pytest.raises(NotReproducible, match="only proven member"):
         world.run(commit(life, b""))
     assert life.pulls == 1
 
 
-def test_one_juror_of_several_that_differs_is_overruled_by_an_audit():
-    world, life = dropped_beside_a_juror_that_differs(lambda step: events.Verdict(step, root(step)))
+def test_one_proven_member_of_several_that_differs_is_overruled_by_an_audit():
+    world, life = dropped_beside_a_proven_member_that_differs(
+        lambda step: events.AuditResult(step, root(step))
+    )
     assert not world.run(commit(life, b"")).reloaded and life.rank is not None
 
 
 def test_a_repaired_member_that_has_a_rank_disputes_with_its_next_gradient():
     world, life = member(RollingWorld())
-    world.news.append(events.Verdict(6, b"other", outvoted=("",)))
+    world.news.append(events.AuditResult(6, b"other", outvoted=("",)))
 
     def repair(effect):
         world.step, world.head = 6, 7
-        unheard = events.Verdict(6, b"other", "w0", seconded=None)
+        unheard = events.AuditResult(6, b"other", "w0", seconded=None)
         world.news = [standing(6, rank=1), unheard, standing(7, rank=1, audited=True), stepped(7)]
         return effects.Loaded(RUN, 6, None)
 
     def receive(effect):
-        assert world.news or effect.timeout_s == 0, "it waits for a verdict that cannot hear it"
+        assert world.news or effect.timeout_s == 0, (
+            "it waits for an audit result that cannot hear it"
+        )
         return World.receive(world, effect)
 
     world.pull, world.receive = repair, receive
     assert world.run(commit(life, b"")).reloaded
-    assert life.credence.disputes
+    assert life.verification.disputes
     world.run(commit(life, b""))
     assert world.told(events.Contribute)[-1].root == root(7)
 
 
-def test_a_verdict_that_did_not_hear_a_standby_is_disputed_and_not_obeyed():
+def test_an_audit_result_that_did_not_hear_a_standby_is_disputed_and_not_obeyed():
     world, life = World(snapshot=5, head=6), Life()
     world.run(life.join(standby=True))
     world.head = 8
-    world.news += [events.Verdict(6, b"other", "w0", seconded=None), effects.Promoted(), stepped(7)]
-    world.news += [events.Verdict(7, root(7)), stepped(8)]
+    world.news += [
+        events.AuditResult(6, b"other", "w0", seconded=None),
+        effects.Promoted(),
+        stepped(7),
+    ]
+    world.news += [events.AuditResult(7, root(7)), stepped(8)]
     world.run(life.stand_by())
-    assert [each.disputes for each in world.told(events.Testimony)] == [False, True, False]
+    assert [each.disputes for each in world.told(events.RootReport)] == [False, True, False]
     assert (life.member, life.pulls) == (True, 1)
 
 
-def test_a_joiner_is_not_stopped_by_a_verdict_against_its_forerunner():
+def test_a_joiner_is_not_stopped_by_an_audit_result_against_its_forerunner():
     world, life = World(snapshot=5, head=5), Life()
     tell = world.tell
 
     def admit(effect):
         if isinstance(effect.command, events.Admit) and world.head == 5:
-            stale = events.Verdict(6, b"other", "w0", against=("",), seconded=None)
-            world.news += [stepped(6), stale, stepped(7), events.Verdict(7, root(7)), stepped(8)]
+            stale = events.AuditResult(6, b"other", "w0", against=("",), seconded=None)
+            world.news += [
+                stepped(6),
+                stale,
+                stepped(7),
+                events.AuditResult(7, root(7)),
+                stepped(8),
+            ]
             world.head = 8
         tell(effect)
 
     world.tell = admit
     world.run(life.join())
-    assert life.member and any(each.disputes for each in world.told(events.Testimony))
+    assert life.member and any(each.disputes for each in world.told(events.RootReport))
 
 
 def test_a_copy_gives_no_root_until_it_knows_on_whose_word_it_was_taken():
@@ -311,15 +325,15 @@ def test_a_copy_gives_no_root_until_it_knows_on_whose_word_it_was_taken():
 
     def send_the_view_late(effect):
         if isinstance(effect.command, events.Admit):
-            world.news.append(standing(5, member=False, audited=True, sole_juror="w0"))
-        elif isinstance(effect.command, events.Testimony) and effect.command.lineage.donor:
+            world.news.append(standing(5, member=False, audited=True, sole_proven_member="w0"))
+        elif isinstance(effect.command, events.RootReport) and effect.command.lineage.donor:
             world.news.append(standing(5))
         else:
             tell(effect)
 
     world.pull, world.tell = land_before_the_view, send_the_view_late
     world.run(life.join())
-    assert [each.lineage.donor for each in world.told(events.Testimony) if each.root] == ["w0"]
+    assert [each.lineage.donor for each in world.told(events.RootReport) if each.root] == ["w0"]
 
 
 def test_a_repair_that_is_refused_offers_the_old_step_again():
@@ -363,11 +377,11 @@ def test_refused_repairs_keep_their_distance_and_do_not_flood_the_log(caplog):
 def test_an_outvoted_copy_is_kept_until_this_workers_apply_matches_again():
     world, life = member()
     flip_once(world)
-    world.news.append(events.Verdict(6, root(6)))
+    world.news.append(events.AuditResult(6, root(6)))
     world.run(commit(life, b""))
     assert world.kept == 6
     world.run(commit(life, b""))
-    world.news.append(events.Verdict(life.step, root(life.step)))
+    world.news.append(events.AuditResult(life.step, root(life.step)))
     world.run(commit(life, b""))
     assert world.kept is None
 
@@ -399,7 +413,7 @@ def left_out(step, **more):
         ([], [left_out(7, unused=("",))], 0, "not that of most members"),
         ([], [left_out(7)], events.Flaw.NONFINITE, "not finite"),
         ([], [events.Rejected(6, "wrong length"), left_out(7)], 0, "wrong length"),
-        ([], [events.Verdict(6, b"other")], 0, "was left out: this worker's state differs"),
+        ([], [events.AuditResult(6, b"other")], 0, "was left out: this worker's state differs"),
         ([], [events.Behind("too old", RUN, ())], 0, "may have been left out: too old"),
         ([standing(6, member=False), left_out(7)], [], 0, "was dropped"),
         ([standing(6, rank=0)], [], 0, "rank, and so its share of the data, has changed"),
@@ -442,7 +456,7 @@ def reload_after_sending(news):
 
 
 def test_a_gradient_carries_its_root_and_is_known_to_be_unused_once_that_is_outvoted():
-    world, life = reload_after_sending([events.Verdict(6, root(6)), stepped(7)])
+    world, life = reload_after_sending([events.AuditResult(6, root(6)), stepped(7)])
     world.news.append(standing(6, rank=1, audited=True))
     flip_once(world)
     result = world.run(commit(life, b"sent"))
@@ -459,10 +473,10 @@ def test_a_gradient_whose_step_was_reloaded_past_is_not_said_to_be_unused():
 def test_a_copy_proves_nothing_until_an_update_was_applied_to_it():
     world, life = World(), Life()
     world.run(life.join())
-    world.news.append(events.Verdict(5, root(5)))
+    world.news.append(events.AuditResult(5, root(5)))
     world.run(commit(life, b"first"))
     world.run(commit(life, b"second"))
-    world.news.append(events.Verdict(7, root(7)))
+    world.news.append(events.AuditResult(7, root(7)))
     world.run(commit(life, b"third"))
     assert [each.proven for each in world.told(events.Contribute)] == [False, True]
 
@@ -509,7 +523,7 @@ def test_a_search_for_a_witness_that_is_refused_at_once_does_not_spin():
 def test_a_promotion_outlasts_the_repair_that_it_meets():
     world, life = World(), Life()
     world.run(life.join(standby=True))
-    world.news += [events.Verdict(5, b"the group's"), effects.Promoted()]
+    world.news += [events.AuditResult(5, b"the group's"), effects.Promoted()]
     world.run(life.stand_by())
     assert (life.member, life.pulls) == (True, 2)
 

@@ -8,7 +8,7 @@ import pytest
 import swarmfill
 from swarmfill.group.allreduce.sums import Sum
 from swarmfill.group.events import Contribute, Found
-from swarmfill.group.leader import jury
+from swarmfill.group.leader import selecting
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.net.authority import throwaway_run
 from tests.group.rulings import ruled, with_length
@@ -21,11 +21,11 @@ def wish(step):
     return (16, 6_000_000, 12_000_000, 40)[step % 4]
 
 
-def test_the_jurors_median_counts_and_a_newcomers_wish_does_not():
+def test_the_proven_members_median_counts_and_a_newcomers_wish_does_not():
     view, total = genesis(Member("w0", 1, "w0", "a"), Found(0, "mean", 1, 0)), Sum("mean")
     for rank, wanted in enumerate((8, 400, 16, 4000, 4000)):
         total.add(Sum.of("mean", rank, Contribute(0, 1.0, bytes(8), next_length=wanted)), keep=True)
-    assert jury.next_length(view, 0b00111, total) == 16
+    assert selecting.next_length(view, 0b00111, total) == 16
 
 
 def test_not_even_a_majority_changes_a_fixed_length():

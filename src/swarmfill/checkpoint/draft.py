@@ -131,7 +131,7 @@ class Draft:
             self._placed = saved.args[0]
             return contents
         assert self._path
-        self._threads.enter_context(writers.beating(self._path))
+        self._threads.enter_context(writers.heartbeating(self._path))
         with self._writing(), open(self._file.fileno(), "wb", closefd=False) as file:
             tensors = read_tensors(capture, description, form.order(description.tensors))
             form.write(file, room, text, itertools.chain(tensors, tail.values()))

@@ -90,7 +90,8 @@ def turn(target: Path) -> Iterator[bool]:
 
 @contextlib.contextmanager
 def _turn_without_locks(folder: Path) -> Iterator[bool]:
-    """Only one writer can make a folder. One that shows no beat for a whole wait is a dead one's.
+    """Only one writer can make a folder. One that shows no heartbeat for a whole wait is a dead
+    one's.
 
     Whoever removes that does not take the turn, since several may find it dead at once.
     """
@@ -105,7 +106,7 @@ def _turn_without_locks(folder: Path) -> Iterator[bool]:
             except OSError:  # A full disk must still be cleared.
                 break
             stack.callback(_remove, folder)
-            stack.enter_context(beating(folder))
+            stack.enter_context(heartbeating(folder))
             break
         if not ours and first and _modified_ns(folder) == first:
             _remove(folder)
@@ -134,9 +135,9 @@ class Others:
     def are_busy(self, own: Path | None) -> bool:
         """A save is waited for while it lives. A pull may itself be waiting, for this worker."""
         signs = [
-            (path, 0 if _is_shared(path) else beat_ns)
+            (path, 0 if _is_shared(path) else heartbeat_ns)
             for path in _drafts(self._target)
-            if path != own and (beat_ns := _last_beat_ns(path))
+            if path != own and (heartbeat_ns := _last_heartbeat_ns(path))
         ]
         if signs != self._signs:
             self._signs, self._give_up_at = signs, time.monotonic() + TURN_S
@@ -144,18 +145,18 @@ class Others:
 
 
 @contextlib.contextmanager
-def beating(
+def heartbeating(
     draft: Path, patience_s: float | None = None, touch: Callable[[Path], None] = os.utime
 ) -> Iterator[None]:
     """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
     done = threading.Event()
 
-    def beat() -> None:
+    def heartbeat() -> None:
         while not done.wait((patience_s or TURN_S) / 10):
             with contextlib.suppress(OSError):
                 touch(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 
-    thread = threading.Thread(target=beat, name="swarmfill-save", daemon=True)
+    thread = threading.Thread(target=heartbeat, name="swarmfill-save", daemon=True)
     started = shortage.try_start(thread)  # Without it, others only stop waiting for this writer.
     try:
         yield
@@ -198,7 +199,7 @@ def _is_shared(draft: Path) -> bool:
     return draft.suffix.startswith(".partial")
 
 
-def _last_beat_ns(path: Path) -> int:
+def _last_heartbeat_ns(path: Path) -> int:
     """0 unless a writer has this draft, and it takes room."""
     try:
         if path.stat().st_size:

@@ -77,7 +77,7 @@ def handover(
     _, errors = asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(group.run), wire.Status))
     if errors:
         raise SwarmfillError(f"{' '.join(map(str, errors.values()))} Nothing was changed.")
-    fit = [each.name for each in trainers if each.name in reached and not each.hidden]
+    fit = [each.name for each in trainers if each.name in reached and not each.undialable]
     if not fit or founder not in (None, *fit):
         who = f"{founder} is not a" if founder else "There is no"
         raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")

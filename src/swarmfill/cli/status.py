@@ -69,10 +69,10 @@ def _watch(last: Status, config: Config, creds: Credentials) -> Iterator[Status 
     while True:
         time.sleep(_WATCH_S)
         members = sorted(last.group.members, key=lambda member: member.name != last.name)
-        dialable = [member.address for member in members if not member.hidden]
-        hidden = [member.address for member in members if member.hidden]
+        dialable = [member.address for member in members if not member.undialable]
+        undialable = [member.address for member in members if member.undialable]
         try:
-            last = _ask(list(dict.fromkeys([*dialable, *config.neighbors, *hidden])), creds)
+            last = _ask(list(dict.fromkeys([*dialable, *config.neighbors, *undialable])), creds)
             yield last
         except SwarmfillError as error:
             yield Unreachable(str(error))

@@ -11,7 +11,7 @@ from rich.filesize import decimal
 from rich.table import Table
 
 from swarmfill.cli.options import plain
-from swarmfill.group.members.chronicle import REASONS
+from swarmfill.group.members.change_log import REASONS
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops.overview import Overview, Sum
 from swarmfill.ops.report import Meters, Report
@@ -58,7 +58,7 @@ def _facts(seen: Overview) -> Table:
         ("joining", ", ".join(joining) or "nobody", ""),
         ("standing by", ", ".join(seen.standbys), ""),
         ("stable", ", ".join(each.name for each in group.members if each.stable), ""),
-        ("not dialable", ", ".join(each.name for each in group.members if each.hidden), ""),
+        ("not dialable", ", ".join(each.name for each in group.members if each.undialable), ""),
         ("revoked", ", ".join(seen.revoked), ""),
         ("warning", expiry_warning(first_to_end, first_end_s, time.time()), "yellow"),
         ("warning", _weakness(group), "yellow"),
@@ -79,7 +79,7 @@ def _training(seen: Overview) -> Iterator[tuple[str, str, str]]:
 def _weakness(group: GroupStatus) -> str:
     if not group.single_point:
         return ""
-    alone = sum(not member.hidden for member in group.members) == 1
+    alone = sum(not member.undialable for member in group.members) == 1
     why = "member that all the others can dial" if alone else "voter"
     return f"{group.single_point} is a single point of failure: it is the only {why}."
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.group import bits
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import AuditResult
 from swarmfill.group.log.records import Update
 
 
@@ -14,14 +14,16 @@ class Conduct(NamedTuple):
     """As of each member's last gradient."""
 
     dissenters: frozenset[str] = frozenset()
-    """Their root was not the jury's, so they may hold no state until they give another."""
+    """Their root was not the proven members', so they may hold no state until they give another."""
     misfits: frozenset[str] = frozenset()
     """Their length was not the run's."""
     outvoted: Mapping[str, int] = {}
     """The step at which each that has yet to repair itself was found wrong."""
 
-    def after(self, slots: Sequence[str], update: Update, verdict: Verdict | None) -> Conduct:
-        losers = {*verdict.against, *verdict.outvoted} if verdict else set()
+    def after(
+        self, slots: Sequence[str], update: Update, audit_result: AuditResult | None
+    ) -> Conduct:
+        losers = {*audit_result.against, *audit_result.outvoted} if audit_result else set()
         if not (losers or update.unused or self.dissenters or self.misfits):
             return self
 
@@ -32,8 +34,10 @@ class Conduct(NamedTuple):
         misfits = names(update.rejected)
         dissenters = names(update.unused) - misfits - names(update.nonfinite) | losers
         outvoted = {name: step for name, step in self.outvoted.items() if name in absent}
-        if verdict:
-            outvoted |= dict.fromkeys(losers if verdict.changed else verdict.outvoted, verdict.step)
+        if audit_result:
+            outvoted |= dict.fromkeys(
+                losers if audit_result.changed else audit_result.outvoted, audit_result.step
+            )
         dissenters |= self.dissenters & absent
         return Conduct(frozenset(dissenters), self.misfits & absent | misfits, outvoted)
 

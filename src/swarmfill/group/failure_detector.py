@@ -8,9 +8,9 @@ from collections.abc import Iterable
 
 from swarmfill.group.clock import Clock
 from swarmfill.group.log.records import Member
-from swarmfill.group.messages import Ballots, Beat, Gossip, Stance
+from swarmfill.group.messages import Ballots, Gossip, Heartbeat, PeerState
 
-BEAT_S = 0.2
+HEARTBEAT_S = 0.2
 SILENCE_S = 0.7
 """Plus two round trips, and more on a machine that lags."""
 _SETTLED_S = 1.5
@@ -23,7 +23,7 @@ _FORGET_S = 8.0
 _REINCARNATIONS = 1 << 16
 """A process starts at a random incarnation and counts up, so one this near is its own."""
 
-_NO_STANCE, _NO_GOSSIP = Stance(), Gossip()
+_NO_PEER_STATE, _NO_GOSSIP = PeerState(), Gossip()
 
 
 class Peer:
@@ -50,11 +50,11 @@ class Peer:
         self.broken = False
         """Its link has failed since it was last heard."""
         self.deaf_since: float | None = None
-        self.stance, self.gossip = _NO_STANCE, _NO_GOSSIP
-        self.beat_at = self.echo = 0.0
+        self.state, self.gossip = _NO_PEER_STATE, _NO_GOSSIP
+        self.heartbeat_at = self.echo = 0.0
         self.ready_at = now
         """For a learner: when it last held a verified state and kept up, or else was met."""
-        self.told: Stance | None = None
+        self.told: PeerState | None = None
         self.told_at = -math.inf
         self.sent: dict[object, tuple[object, float]] = {}
         self.ballots: Ballots | None = None
@@ -88,16 +88,16 @@ class Peer:
         self.warmed_bytes = 0.0
         self.warming_since: float | None = None
 
-    def take(self, beat: Beat, now: float) -> bool:
-        """Says whether the beat holds anything that should be acted on at once."""
-        if beat.at <= self.beat_at:
+    def take(self, heartbeat: Heartbeat, now: float) -> bool:
+        """Says whether the heartbeat holds anything that should be acted on at once."""
+        if heartbeat.at <= self.heartbeat_at:
             return False
-        news = beat.stance != self.stance
-        self.beat_at, self.echo = beat.at, beat.echo
-        self.stance, self.gossip = beat.stance, beat.gossip
-        self.ready_at = now if beat.gossip.ready else self.ready_at
-        if beat.gossip.deaf is not None:
-            self.deaf_since = (self.deaf_since or now) if beat.gossip.deaf else None
+        news = heartbeat.state != self.state
+        self.heartbeat_at, self.echo = heartbeat.at, heartbeat.echo
+        self.state, self.gossip = heartbeat.state, heartbeat.gossip
+        self.ready_at = now if heartbeat.gossip.ready else self.ready_at
+        if heartbeat.gossip.deaf is not None:
+            self.deaf_since = (self.deaf_since or now) if heartbeat.gossip.deaf else None
         return news
 
     def due(self, kind: object, tag: object, now: float, lacking: bool = True) -> bool:
@@ -233,7 +233,7 @@ class Peers:
                 peer.dialled_at = peer.used_at = now
                 peer.redial_s = _REDIAL_S
             elif peer.watched_since is None:
-                peer.stance, peer.gossip, peer.deaf_since = _NO_STANCE, _NO_GOSSIP, None
+                peer.state, peer.gossip, peer.deaf_since = _NO_PEER_STATE, _NO_GOSSIP, None
                 peer.refused = False
                 if now - peer.used_at > _FORGET_S:
                     dropped.append(self.table.pop(peer.address).address)

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.events import Cause, Dissent, Flaw, Handover, Parting, Testimony
+from swarmfill.group.events import Cause, Dissent, Flaw, Handover, Parting, RootReport
 from swarmfill.group.link_times import MAX_REPORTED
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
 from swarmfill.roots import Lineage
@@ -111,8 +111,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
 
 
-class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The part of a beat that is sent as soon as it changes."""
+class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The part of a heartbeat that is sent as soon as it changes."""
 
     index: int = -1
     """The sender's last decided record. Without one, it wants to start from `step`."""
@@ -122,7 +122,7 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int = -1
     ballot: Ballot = NO_BALLOT
     watching: bool = False
-    """Asks for beats in return."""
+    """Asks for heartbeats in return."""
     feed: bool = False
     """Asks for the records after `index`."""
     whole_bytes: Count = ANY_BYTES
@@ -143,7 +143,7 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     """False from a voter that does not hear a majority."""
     stalled: Text = ""
     cause: Cause = ""
-    testimony: Testimony | None = None
+    root_report: RootReport | None = None
     """For the leader, from a worker with no rank, or from any whose parts are sealed."""
     plan: StripePlan | None = None
     settled: bool = False
@@ -165,7 +165,7 @@ class Cost(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The part of a beat that can wait for the next one."""
+    """The part of a heartbeat that can wait for the next one."""
 
     deaf: bool | None = False
     """The sender does not hear the receiver. None if it has not listened long enough to tell."""
@@ -196,7 +196,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     calling: bool = False
     """The leader waits for an overdue answer to its roll call, so a voter should not go yet."""
     lab: Text = ""
-    """From a hidden member: the first by name of itself and the hidden ones that it has dialled."""
+    """From an undialable member: the first by name of itself and the undialable ones that it has
+    dialled."""
     learners: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
     """Sent downward: the addresses of the group's joiners and standbys."""
     link_times: Annotated[
@@ -205,16 +206,16 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """Sent upward: the slowest links at or below the sender."""
 
 
-class Beat(Message, frozen=True):
+class Heartbeat(Message, frozen=True):
     """A heartbeat with the sender's whole state, from which every loss is repaired.
 
     Links keep order. So if `echo` is no earlier than something that the receiver sent, and the
-    beat still shows no sign of it, it was lost. No timer resends a large payload.
+    heartbeat still shows no sign of it, it was lost. No timer resends a large payload.
     """
 
     at: Seconds
     echo: Seconds
-    stance: Stance
+    state: PeerState
     gossip: Gossip
 
 
@@ -240,7 +241,7 @@ class Lot(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Remark(msgspec.Struct, frozen=True, array_like=True):
-    """What the jury needs of one contribution, and cannot read from a sum."""
+    """What the leader needs to know of one contribution, and cannot read from a sum."""
 
     peak: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     lineage: Lineage = Lineage()
@@ -315,7 +316,7 @@ class Aside(Message, frozen=True):
 
     at: Seconds
     failed: tuple[Text, ...]
-    """As in the sender's `Stance`."""
+    """As in the sender's `PeerState`."""
     ballots: Ballots | None
 
 
@@ -363,21 +364,22 @@ class TooOld(Message, frozen=True):
     """The sender's, if the receiver votes in it."""
 
 
-class Wish(enum.IntEnum):
+class RequestKind(enum.IntEnum):
     ADMIT = 0
     RANK = 1
     RESIGN = 2
-    """The trainer hangs. The last juror, and one that a step waits for, is first waited for."""
+    """The trainer hangs. The last proven member, and one that a step waits for, is first waited
+    for."""
     LEAVE = 3
 
 
-class Petition(Message, frozen=True):
+class MembershipRequest(Message, frozen=True):
     """Passed up to the leader, and repeated until a record grants it."""
 
     member: Member
-    wish: Wish
+    kind: RequestKind
     replaces: int | None
-    """The incarnation that has this name now, so that a stale petition displaces nobody."""
+    """The incarnation that has this name now, so that a stale request displaces nobody."""
     index: Count
     """Its last record. A learner that is far behind is not admitted."""
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
@@ -401,7 +403,7 @@ class Motion(Message, frozen=True):
 
 
 class Inquire(Message, frozen=True):
-    """Asks for the root of `step` or a later one, from any juror but `donor`."""
+    """Asks for the root of `step` or a later one, from any proven member but `donor`."""
 
     step: Count
     donor: Text
@@ -410,11 +412,12 @@ class Inquire(Message, frozen=True):
     asker: Text = ""
     """The address that it came from, if the sender only passes it on."""
     extra: bool = False
-    """It is not this juror's turn, so it answers only if it has a root to give."""
+    """It is not this proven member's turn, so it answers only if it has a root to give."""
 
 
 class Attest(Message, frozen=True):
-    """Answers an `Inquire`, by the way that it came. With no root, that juror cannot say."""
+    """Answers an `Inquire`, by the way that it came. With no root, that proven member cannot
+    say."""
 
     step: Count
     root: Digest
@@ -466,7 +469,17 @@ class Fingerprints(Message, frozen=True):
 Feed = Start | Decided | Listed | Fetch | Slice | TooOld
 Probing = Probe | Probed | Warm | Knocked | Motion | Inquire | Attest
 Deciding = Offer | Ballots | Aside
-Body = Beat | Part | Deciding | Feed | Petition | Moved | Probing | Shipping | Fingerprints
+Body = (
+    Heartbeat
+    | Part
+    | Deciding
+    | Feed
+    | MembershipRequest
+    | Moved
+    | Probing
+    | Shipping
+    | Fingerprints
+)
 
 
 class Envelope(Message, frozen=True):

@@ -132,7 +132,7 @@ async def successors(
             if group.run[16:] != note.run[16:] or group.first_step < note.step:
                 _warn_of_stranger(group.name, group.run, group.first_step)
             else:
-                others = {each.address for each in group.members if not each.hidden}
+                others = {each.address for each in group.members if not each.undialable}
                 return [*dict.fromkeys((address, *filter(others.__contains__, addresses)))]
         return []
 

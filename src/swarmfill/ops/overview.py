@@ -47,7 +47,7 @@ async def look(addresses: Sequence[str], credentials: Credentials) -> Status:
     """
     seen = await ask_first(addresses, credentials, AskStatus(), Status, _PATIENCE_S)
     members = () if seen.group.stalled else seen.group.members
-    sound = [each for each in members if not (each.hidden or each.lagging)]
+    sound = [each for each in members if not (each.undialable or each.lagging)]
     chosen = [*(each for each in members if each.name == seen.group.proposer), *sound[:1]]
     trains = any(each.name == seen.name and each.rank is not None for each in members)
     chosen += [] if trains else [each for each in sound if each.rank is not None][:2]
@@ -80,7 +80,7 @@ async def gather(seen: Status, credentials: Credentials) -> dict[str, Report]:
     """A member that cannot be dialled has left its report with the proposer."""
     group = seen.group
     places = {each.name: each.address for each in group.learners if each.unready_s is None}
-    places |= {each.name: each.address for each in group.members if not each.hidden}
+    places |= {each.name: each.address for each in group.members if not each.undialable}
     answers, _ = await ask_all(places.values(), credentials, AskReports(), Reports, _REPORT_S)
     found = [report for each in answers.values() for report in each.deposited]
     found += [each.own for each in answers.values()]

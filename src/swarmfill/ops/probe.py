@@ -12,7 +12,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
 from swarmfill.ops import wire
-from swarmfill.ops.desk import this_host
+from swarmfill.ops.admin import this_host
 from swarmfill.ops.diagnosis import Measured, Neighbor, Room, Sample, Updates
 from swarmfill.ops.sampling import Sampling
 from swarmfill.transfer.fetch.dialer import Dialer
@@ -66,7 +66,9 @@ def _room(credentials: Credentials, donors: list[wire.Status], discovery: bool) 
     """A joiner whose neighbors have too little turns to the other members."""
     if discovery and all(each.budget_bytes for each in donors):
         known = {each.name for each in donors}
-        others = [m.address for m in donors[0].group.members if not (m.hidden or m.name in known)]
+        others = [
+            m.address for m in donors[0].group.members if not (m.undialable or m.name in known)
+        ]
         answers, _ = asyncio.run(wire.ask_all(others, credentials, wire.AskStatus(), wire.Status))
         donors = [*donors, *answers.values()]
     budgets = {each.name: each.budget_bytes for each in donors}

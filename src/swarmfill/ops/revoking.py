@@ -86,7 +86,7 @@ async def _spread_in(
     # A revoked member is not trusted to pass it on, unless nobody else is left.
     listed = sorted(workers, key=lambda address: not workers[address].group.member)
     messengers = [address for address in listed if not signed.covers(workers[address].name)]
-    members = sorted(status.group.members, key=lambda each: each.hidden)
+    members = sorted(status.group.members, key=lambda each: each.undialable)
     messengers += [each.address for each in members if not signed.covers(each.name)]
     messengers = list(dict.fromkeys(messengers)) or listed
     request = Share(b"", tuple(signed.entries), spread=True)

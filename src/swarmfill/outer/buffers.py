@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmfill.outer.verdict import Claim
+from swarmfill.outer.screening import Claim
 
 log = logging.getLogger(__name__)
 
@@ -72,7 +72,7 @@ def store(
     notes[NOTE] = {"sizes": dict(sizes), "ties": dict(ties), "values": values.tobytes()}
 
 
-def strays(notes: Mapping[str, Any], window: slice) -> Collection[str]:
+def outliers(notes: Mapping[str, Any], window: slice) -> Collection[str]:
     """The workers whose last move in this window was far out. They send none until one is not."""
     names: list[str] = notes.get(NOTE, {}).get("strays", {}).get(str(window.start), [])
     return names
@@ -122,7 +122,7 @@ def advance(
     usual = max(statistics.median_low([*moves.values()] or [0]), np.abs(old[known]).max(initial=0))
     limit = max(_FAR * usual, _LEAST_FAULT)
     far = sorted(name for name, move in moves.items() if move > limit)
-    if far != strays(notes, window):
+    if far != outliers(notes, window):
         by_window = {**notes[NOTE].get("strays", {}), str(window.start): far}
         notes[NOTE] = {**notes[NOTE], "strays": by_window}
     if spoilers := [name for name in far if name in heard]:

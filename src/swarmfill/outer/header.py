@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from swarmfill.data.lending import Report
-from swarmfill.outer.verdict import Claim
+from swarmfill.outer.screening import Claim
 
 
 class Entry(NamedTuple):
@@ -48,7 +48,7 @@ class Header(NamedTuple):
     """See `Hand`."""
     stopped_at: int | None = None
     """The inner step after which its trainer has taken no batch, because of a handover."""
-    wish: int = 0
+    wanted_syncs: int = 0
     """How many syncs it wants in the step after the next, if offers are given early."""
 
     def entry(self, at: int) -> Entry:

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.outer.header import Entry, Header
-from swarmfill.outer.verdict import Memory, Verdict
+from swarmfill.outer.screening import Memory, Screening
 
 
 class Sync(NamedTuple):
@@ -16,7 +16,7 @@ class Sync(NamedTuple):
     number: int
     counted: Mapping[str, Entry]
     """The entries of the workers whose offers are in its mean."""
-    verdict: Verdict = Verdict(Memory.of(1))
+    screening: Screening = Screening(Memory.of(1))
 
     @property
     def weight(self) -> float:
@@ -27,21 +27,21 @@ class Outcome(NamedTuple):
     headers: Mapping[str, Header]
     syncs: Sequence[Sync] = ()
     """In order. There is none if no trainer had reached the first, or if that one was put off."""
-    put_off: Verdict | None = None
+    put_off: Screening | None = None
     """Why the sync after those must be sent again, if it was due."""
     memory: Memory = Memory.of(1)
-    """As the step's verdicts have left it."""
+    """As the step's screenings have left it."""
     finished: bool = False
     """The sampler has nothing left, and every part has carried all that was trained."""
 
     @property
-    def verdicts(self) -> list[Verdict]:
-        return [sync.verdict for sync in self.syncs] + ([self.put_off] if self.put_off else [])
+    def screenings(self) -> list[Screening]:
+        return [sync.screening for sync in self.syncs] + ([self.put_off] if self.put_off else [])
 
     @property
     def held(self) -> dict[str, float]:
-        """See `Verdict.held`."""
-        return {name: mark for each in self.verdicts for name, mark in each.held.items()}
+        """See `Screening.held`."""
+        return {name: mark for each in self.screenings for name, mark in each.held.items()}
 
     @property
     def contributors(self) -> tuple[str, ...]:

@@ -30,7 +30,7 @@ from swarmfill.outer.passes import (
     blocks_in,
     row_bytes,
 )
-from swarmfill.outer.verdict import Memory, announce, ceiling, judge
+from swarmfill.outer.screening import Memory, announce, ceiling, judge
 from swarmfill.roots import Seals
 from swarmfill.state import premapping
 from swarmfill.updates.results import Update
@@ -68,7 +68,7 @@ class OuterState:
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
-        """What the verdicts on the offers' sizes go by."""
+        """What the screenings on the offers' sizes go by."""
         self.padding: list[list[slice]] = [[] for _ in lengths]
         """Each part's pieces of the embeddings' rows for padding, in the founder's model."""
         self.lock = threading.RLock()
@@ -169,17 +169,17 @@ class OuterState:
             claims = {name: entry.claim for name, entry in entries.items()}
             # A worker that has just been held drops its later offers. It sent only their sizes.
             claims |= {name: claims[name]._replace(offer=None) for name in held}
-            verdict = judge(self.memory, self.part(number), claims, update.absent, dealt)
-            announce(verdict, f"Sync {number}")
-            self.memory = verdict.memory.among(members)
-            if verdict.put_off:
+            screening = judge(self.memory, self.part(number), claims, update.absent, dealt)
+            announce(screening, f"Sync {number}")
+            self.memory = screening.memory.among(members)
+            if screening.put_off:
                 break
             counted = {n: each for n, each in entries.items() if each.weight and n in senders}
-            syncs.append(Sync(number, {} if verdict.void else counted, verdict))
-            held.update(verdict.held)
+            syncs.append(Sync(number, {} if screening.void else counted, screening))
+            held.update(screening.held)
         if syncs:
             self._name_spoiled({name for name, header in headers.items() if header.spoiled})
-        return Outcome(headers, syncs, verdict if verdict.put_off else None, verdict.memory)
+        return Outcome(headers, syncs, screening if screening.put_off else None, screening.memory)
 
     def _total(self, update: Update, at: int) -> memoryview:
         """The sum of the offers for one of the step's syncs."""

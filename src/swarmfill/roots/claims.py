@@ -20,9 +20,10 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     matched: int = 0
     """The last step at which its state was found to be the group's."""
     donor: str = ""
-    """The juror on whose word alone it took its copy, if there was no second."""
+    """The proven member on whose word alone it took its copy, if there was no second."""
     compared: bool = True
-    """Two jurors, an audit or a turn have matched its copy. Until then it only repeats `donor`."""
+    """Two proven members, an audit or a turn have matched its copy. Until then it only repeats
+    `donor`."""
     borrowed: bool = False
     """No audit or turn has matched its copy, so it may be that of another program."""
     sealed: bool = False
@@ -51,7 +52,7 @@ class Claim(NamedTuple):
     parts: Mapping[int, bytes] = MappingProxyType({})
     """The roots of its parts that differ from the logged ones."""
     seniority: float = math.inf
-    """A juror's place, with 0 for the longest-serving. A dropped senior's is below that."""
+    """A proven member's place, with 0 for the longest-serving. A dropped senior's is below that."""
     member: bool = False
     trains: bool = False
     """It has given a gradient on this step, so its program has run since the last update."""

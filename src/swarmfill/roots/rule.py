@@ -6,8 +6,9 @@ The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journa
    computed, and is repaired from any other holder of that root.
 2. Only a computed root votes. A copy adds nothing to its donor, and a worker whose `apply` has
    never matched has no say against one whose has.
-3. Two voices outvote one, since separate flips do not agree. Two roots with two voices each come
-   from different programs, and the run's is that of its longest-serving juror.
+3. Two independent votes outvote one, since separate flips do not agree. Two roots with two
+   independent votes each come from different programs, and the run's is that of its longest-serving
+   proven member.
 4. In any other doubt nobody is overwritten.
 """
 
@@ -28,16 +29,16 @@ class Finding(NamedTuple):
     holders: tuple[Claim, ...] = ()
     """Those whose states have it now."""
     authors: tuple[str, ...] = ()
-    """One name for each voice that it has, the holders first."""
+    """One name for each independent vote that it has, the holders first."""
     repaired: tuple[str, ...] = ()
     stopped: tuple[str, ...] = ()
     """They differ, and keep their copies."""
     seconded: int | None = None
-    """From this step on, two of its voices have each computed it."""
+    """From this step on, two of its independent votes have each computed it."""
     lead: int = 0
-    """How many more voices that have a say it has than the next root."""
+    """How many more independent votes that have a say it has than the next root."""
     senior: bool = False
-    """The longest-serving juror has computed it."""
+    """The longest-serving proven member has computed it."""
     contested: bool = False
     """Another root has been computed, or may have been."""
     opposed: bool = False
@@ -53,20 +54,20 @@ class Finding(NamedTuple):
         return self.senior and len(self.authors) > 1
 
 
-class _Camp(NamedTuple):
+class _Candidate(NamedTuple):
     """The claims of one root."""
 
     claims: list[Claim]
-    voices: tuple[str, ...]
+    authors: tuple[str, ...]
     say: int
-    """The voices that cannot be blamed on an `apply` which has never matched."""
+    """The independent votes that cannot be blamed on an `apply` which has never matched."""
     trains: bool
     """It has a member with a proven `apply`. A standby alone does not stop the run with a tie."""
     seniority: float
 
     @property
     def strength(self) -> tuple[int, int, bool]:
-        return self.say, len(self.voices), self.trains
+        return self.say, len(self.authors), self.trains
 
 
 def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
@@ -109,7 +110,7 @@ def _left(claim: Claim, logged: bytes) -> Claim:
 def _moved_together(step: int, claims: Sequence[Claim]) -> bool:
     """Two have come to one new root by themselves, so it is the program that changes the state."""
     new = {each.root for each in claims if each.lineage.changed and not each.lineage.guarded}
-    return any(len(_camp(step, root, claims).voices) > 1 for root in new)
+    return any(len(_candidate(step, root, claims).authors) > 1 for root in new)
 
 
 def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
@@ -132,47 +133,58 @@ def _sole_trainer(
 
 
 def _count(step: int, votes: Sequence[Claim]) -> Finding:
-    camps = [_camp(step, root, votes) for root in dict.fromkeys(each.root for each in votes)]
-    if not camps:
+    candidates = [
+        _candidate(step, root, votes) for root in dict.fromkeys(each.root for each in votes)
+    ]
+    if not candidates:
         return Finding(None)
-    camps.sort(key=lambda camp: camp.strength, reverse=True)
-    programs = [camp for camp in camps if len(camp.voices) > 1]
-    by_seniority = len(programs) > 1 and min(camp.seniority for camp in programs) < math.inf
-    best = min(programs, key=lambda camp: camp.seniority) if by_seniority else camps[0]
-    rivals = [camp for camp in camps if camp is not best]
+    candidates.sort(key=lambda candidate: candidate.strength, reverse=True)
+    programs = [candidate for candidate in candidates if len(candidate.authors) > 1]
+    by_seniority = (
+        len(programs) > 1 and min(candidate.seniority for candidate in programs) < math.inf
+    )
+    best = (
+        min(programs, key=lambda candidate: candidate.seniority) if by_seniority else candidates[0]
+    )
+    rivals = [candidate for candidate in candidates if candidate is not best]
     finding = Finding(
         None,
         lead=best.say - (rivals[0].say if rivals else 0),
         senior=best.seniority <= 0,
         contested=bool(rivals),
-        opposed=any(camp.say for camp in rivals),
+        opposed=any(candidate.say for candidate in rivals),
     )
     if rivals and not by_seniority and rivals[0].strength == best.strength:
         return finding
-    # Only a lone copy is taken for a flipped bit, and only against two voices.
-    seconded = len(best.voices) > 1
-    outvoted = [camp for camp in rivals if seconded and len(camp.voices) == 1]
+    # Only a lone copy is taken for a flipped bit, and only against two independent votes.
+    seconded = len(best.authors) > 1
+    outvoted = [candidate for candidate in rivals if seconded and len(candidate.authors) == 1]
     return finding._replace(
         root=best.claims[0].root,
         holders=tuple(best.claims),
-        authors=best.voices,
-        repaired=tuple(each.name for camp in outvoted for each in camp.claims),
-        stopped=tuple(each.name for camp in rivals if camp not in outvoted for each in camp.claims),
+        authors=best.authors,
+        repaired=tuple(each.name for candidate in outvoted for each in candidate.claims),
+        stopped=tuple(
+            each.name
+            for candidate in rivals
+            if candidate not in outvoted
+            for each in candidate.claims
+        ),
         seconded=sorted(each.lineage.since for each in best.claims)[1] if seconded else None,
     )
 
 
-def _camp(step: int, root: bytes, votes: Sequence[Claim]) -> _Camp:
-    fellows = [each for each in votes if each.root == root]
+def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:
+    agreeing = [each for each in votes if each.root == root]
     rivals = [each for each in votes if each.root != root]
-    sources = [(each, _source(each, fellows, rivals)) for each in fellows]
-    own = (each.seniority for each in fellows if not each.lineage.borrowed)
+    sources = [(each, _source(each, agreeing, rivals)) for each in agreeing]
+    own = (each.seniority for each in agreeing if not each.lineage.borrowed)
     have_say = [pair for pair in sources if _has_say(step, pair[0])]
-    return _Camp(
-        fellows,
-        _voices(sources),
-        say=len(_voices(have_say)),
-        trains=any(each.proven and each.member for each in fellows),
+    return _Candidate(
+        agreeing,
+        _authors(sources),
+        say=len(_authors(have_say)),
+        trains=any(each.proven and each.member for each in agreeing),
         seniority=min(own, default=math.inf),
     )
 
@@ -182,7 +194,7 @@ def _has_say(step: int, claim: Claim) -> bool:
     return claim.proven or claim.lineage.idle or claim.lineage.matched == step
 
 
-def _voices(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:
+def _authors(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:
     """One name for each source. A copy of an unknown source may repeat any other."""
     names: dict[str, str] = {}
     for claim, source in sorted(sources, key=lambda pair: (not pair[1], pair[0].name != pair[1])):
@@ -191,7 +203,7 @@ def _voices(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:
     return tuple(names.values())
 
 
-def _source(claim: Claim, fellows: Sequence[Claim], rivals: Sequence[Claim]) -> str:
+def _source(claim: Claim, agreeing: Sequence[Claim], rivals: Sequence[Claim]) -> str:
     """Who computed this claim's root: the worker itself, or the donor that it may only repeat.
 
     A copy cannot have inherited a flip if a rival has held its donor's state since it was taken. A
@@ -202,11 +214,11 @@ def _source(claim: Claim, fellows: Sequence[Claim], rivals: Sequence[Claim]) -> 
         return claim.name
     parted_after = max((each.lineage.matched for each in rivals), default=math.inf)
     if not lineage.compared:
-        # A rival may have matched other jurors than that donor. So the donor must have matched the
-        # group too, or the rival must have had no other.
-        both = (min(parted_after, each.lineage.matched) for each in fellows if each.name == donor)
+        # A rival may have matched other proven members than that donor. So the donor must have
+        # matched the group too, or the rival must have had no other.
+        both = (min(parted_after, each.lineage.matched) for each in agreeing if each.name == donor)
         alike = (each.lineage for each in rivals if each.lineage.donor == donor)
-        sole = {each.name for each in (*fellows, *rivals) if each.seniority < math.inf} == {donor}
+        sole = {each.name for each in (*agreeing, *rivals) if each.seniority < math.inf} == {donor}
         matched = (each.matched for each in alike if sole or not each.compared)
         parted_after = max((*both, *matched), default=-1)
     return donor if lineage.since > parted_after else claim.name

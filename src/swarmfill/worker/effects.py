@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from swarmfill.group.events import EVERYTHING, NOTHING, Command, Spot, Stepped
+from swarmfill.group.events import EVERYTHING, NOTHING, Command, ScrubRange, Stepped
 from swarmfill.roots import Table
 
 
@@ -111,10 +111,11 @@ class Scope:
 
 @dataclass(frozen=True)
 class Check:
-    """Compares the state with the jurors' if every part is at one step. `Checked`, or None."""
+    """Compares the state with the proven members' if every part is at one step. `Checked`, or
+    None."""
 
     table: Table = field(default_factory=Table)
-    """The newest logged roots. A state that matches them at their step needs no juror."""
+    """The newest logged roots. A state that matches them at their step needs no proven member."""
 
 
 @dataclass(frozen=True)
@@ -123,7 +124,7 @@ class Checked:
     """Every part has been through `apply`, which is proven with it."""
     witnesses: tuple[str, ...] = ()
     alone: bool = False
-    """No second juror could be asked. Otherwise one witness has checked another's bytes."""
+    """No second proven member could be asked. Otherwise one witness has checked another's bytes."""
     logged: bool = False
     """Every part has the root that the log holds for this step."""
 
@@ -139,10 +140,11 @@ class Apply:
 
 @dataclass(frozen=True)
 class Publish:
-    """Offers the state to joiners. A `Hash` of `spot` will follow. Whether that has begun."""
+    """Offers the state to joiners. A `Hash` of `scrub_range` will follow. Whether that has
+    begun."""
 
     step: int
-    spot: Spot = NOTHING
+    scrub_range: ScrubRange = NOTHING
 
 
 @dataclass(frozen=True)
@@ -189,7 +191,7 @@ class Hash:
     """The root of the trainer's own state. One that was begun earlier will do, unless `fresh`."""
 
     fresh: bool = False
-    spot: Spot = EVERYTHING
+    scrub_range: ScrubRange = EVERYTHING
 
 
 @dataclass(frozen=True)
@@ -227,7 +229,8 @@ class Sealed:
 
 @dataclass(frozen=True)
 class Cost:
-    """The seconds that a `Hash` of everything takes, and those of them that any spot takes too."""
+    """The seconds that a `Hash` of everything takes, and those of them that any scrub range takes
+    too."""
 
 
 @dataclass(frozen=True)

@@ -351,8 +351,8 @@ class Engine:
                 return skipped
             case effects.Fetch() | effects.Scope() | effects.Check():
                 return self._roll(effect)
-            case effects.Publish(step=step, spot=spot):
-                hashing = self._publish(step, spot)
+            case effects.Publish(step=step, scrub_range=scrub_range):
+                hashing = self._publish(step, scrub_range)
                 self._show_differences()
                 return hashing
             case effects.Reseed() if self._reseeder.should_load:
@@ -375,7 +375,7 @@ class Engine:
                 self._backup.keep()
                 self._kept_run, self._kept_versions = run, self._versioning.versions
                 self._kept_step, self._repairing = self._published_step, True
-                self._kept_outvoted = self.life.credence.strikes > 0
+                self._kept_outvoted = self.life.verification.strikes > 0
             case effects.Revert():
                 self._has_abandoned |= self._abandoning
                 if (whole := self._revert()) and self.on_revert:
@@ -393,10 +393,10 @@ class Engine:
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)
-            case effects.Hash(fresh=fresh, spot=spot):
+            case effects.Hash(fresh=fresh, scrub_range=scrub_range):
                 if fresh:
                     self._hasher.drop()
-                return self._hasher.root(self._state, spot)
+                return self._hasher.root(self._state, scrub_range)
             case effects.Seal() if self._sealing:
                 self._sealed_run = self.life.run
                 return self._sealing.seal(self.life.step)
@@ -524,7 +524,7 @@ class Engine:
     @property
     def _series(self) -> bytes:
         """One whose `apply` never matched may be misbuilt, and then stops after every restart."""
-        proven = self._was_proven or self.life.credence.proven
+        proven = self._was_proven or self.life.verification.proven
         return b"" if proven else (self.life.run or b"") + self.credentials.name.encode()
 
     def _undo_repair(self, error: BaseException) -> None:
@@ -543,7 +543,7 @@ class Engine:
         names = self._parts.names if self._parts else ()
         partial = scope is not None and len(scope) < len(names)
         self.rescue.note_step(stepped)
-        self._was_proven |= self.life.credence.proven
+        self._was_proven |= self.life.verification.proven
         self._hasher.drop()
         self._saver.withdraw()
         update = Update.of(stepped, names if scope is None else scope, partial, self.means)
@@ -557,7 +557,7 @@ class Engine:
         self._versioning.applied(stepped.step, touched)
         return result is SKIPPED
 
-    def _publish(self, step: int, spot: events.Spot) -> bool:
+    def _publish(self, step: int, scrub_range: events.ScrubRange) -> bool:
         capture = self._state.capture()
         versions, served = self._versioning.published(step, capture), capture
         if self.life.standing_by:
@@ -570,7 +570,7 @@ class Engine:
         self._published_step, self._repairing = step, False
         if self._sealing and not self._sealing.seals.damaged:
             self.rescue.note_repaired()
-        hashing = self._hasher.published(capture, spot)
+        hashing = self._hasher.published(capture, scrub_range)
         self._tell_figures(step)
         return hashing
 

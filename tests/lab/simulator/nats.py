@@ -19,10 +19,10 @@ def labs(regions, rejects=False, **job):
 
 
 def one_open(nats, open_count=1, **job):
-    hidden = [Host(f"h{n}", nat, nat=nat) for n, nat in enumerate(nats)]
-    world = group([*hosts("a" * open_count), *hidden], **job)
+    undialable = [Host(f"h{n}", nat, nat=nat) for n, nat in enumerate(nats)]
+    world = group([*hosts("a" * open_count), *undialable], **job)
     world.timeline.run(8)
-    assert len(view(world).hidden) == len(nats)
+    assert len(view(world).undialable) == len(nats)
     return world
 
 

@@ -62,4 +62,4 @@ def test_a_late_aside_of_an_earlier_process_does_not_displace_its_successor():
     late = Envelope(view(world).run, 1, Aside(1e9, ("w2",), None))
     sidecar.node.receive("w1", "w1", late, b"", sidecar.now)
     assert sidecar.node.context.confirms("w1")
-    assert not sidecar.node.context.peer("w1").stance.failed
+    assert not sidecar.node.context.peer("w1").state.failed

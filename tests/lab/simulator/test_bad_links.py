@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill.group.leader.slow_links import SlowLinks
-from swarmfill.group.messages import Beat
+from swarmfill.group.messages import Heartbeat
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     contributors,
@@ -24,7 +24,10 @@ def test_one_cut_link_is_avoided_before_the_whole_sum_stands_still(phase):
     next_step(world)
     since = len(world.checker.step_times) - 1
     world.timeline.run(phase * gaps_s(world, -2)[0])
-    watch(world, lambda _, __, body, ___: isinstance(body, Beat) and plans.append(body.stance.plan))
+    watch(
+        world,
+        lambda _, __, body, ___: isinstance(body, Heartbeat) and plans.append(body.state.plan),
+    )
     world.cut(["w1"], ["w2"])
     take_steps(world, 4)
     assert max(gaps_s(world, since)) < 3.5
@@ -45,7 +48,7 @@ def test_a_new_leader_does_not_have_to_find_a_cut_link_again():
     assert max(gaps_s(world, since)) < 1.5
 
 
-def test_a_leader_that_rests_does_not_wait_for_its_hidden_children(monkeypatch):
+def test_a_leader_that_rests_does_not_wait_for_its_undialable_children(monkeypatch):
     """It is the only member that can be dialled, so it cannot hand over."""
     world = group([Host("w0"), *(Host(f"w{n}", nat=f"{n}") for n in (1, 2, 3))], striped=True)
     world.timeline.run(10)

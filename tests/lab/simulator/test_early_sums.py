@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmfill.group.allreduce.round import Collection
-from swarmfill.group.leader.steward import Steward
+from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.exchanger import Exchanger
 from swarmfill.lab.simulator.model import Host
@@ -51,7 +51,7 @@ def test_an_early_sum_goes_on_under_its_steps_plan(reliable, monkeypatch):
         assert len(jobs) - serial_count < 1.2 * serial_count
         jobs.clear()
 
-    assert_needs_its_rule(story, Steward, "_continued", lambda *_: None)
+    assert_needs_its_rule(story, SumCoordinator, "_continued", lambda *_: None)
 
 
 def test_a_gradient_that_was_taken_back_is_in_no_update():

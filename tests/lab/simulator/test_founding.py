@@ -34,27 +34,31 @@ def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeyp
 
 
 @pytest.mark.parametrize("rejects", [False, True])
-def test_the_founder_may_die_before_two_other_founders_are_found_hidden(rejects):
-    hidden = [Host(name, name, nat=name, rejects=rejects) for name in "hi"]
-    world = group([Host("w0"), Host("w1"), *hidden])
+def test_the_founder_may_die_before_two_other_founders_are_found_undialable(rejects):
+    undialable = [Host(name, name, nat=name, rejects=rejects) for name in "hi"]
+    world = group([Host("w0"), Host("w1"), *undialable])
     world.kill("w0")
     step = view(world).step
     world.timeline.run(10)
     assert view(world).step > step + 3
 
 
-MOSTLY_HIDDEN = pytest.mark.xfail(reason="The untried get seats.", raises=Violation, strict=True)
+MOSTLY_UNDIALABLE = pytest.mark.xfail(
+    reason="The untried get seats.", raises=Violation, strict=True
+)
 
 
-@pytest.mark.parametrize("hidden", ["h", "hi", pytest.param("hijklmnop", marks=MOSTLY_HIDDEN)])
-def test_the_founder_may_die_while_the_last_founders_are_being_tried(hidden):
-    world, size = World(0, Job()), 3 + len(hidden)
+@pytest.mark.parametrize(
+    "undialable", ["h", "hi", pytest.param("hijklmnop", marks=MOSTLY_UNDIALABLE)]
+)
+def test_the_founder_may_die_while_the_last_founders_are_being_tried(undialable):
+    world, size = World(0, Job()), 3 + len(undialable)
     world.network.hosts["w0"] = Host("w0")
     world.workers["w0"] = Worker(world, Host("w0"), (), founding_size=size)
     for name in ("w1", "w2"):
         world.join(Host(name), ("w0",))
     world.timeline.run(6)
-    for name in hidden:
+    for name in undialable:
         world.join(Host(name, name, nat=name), ("w0",))
     run_briskly_until(world, lambda: len(view(world).members) == size)
     world.timeline.run(0.7)

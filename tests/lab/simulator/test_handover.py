@@ -131,7 +131,7 @@ def paused_through_the_end(saved):
 
 
 def test_a_member_that_has_missed_the_end_is_not_advised_to_recover(saved):
-    assert "a second run" in paused_through_the_end(saved).node.beats.stalls.current.reason
+    assert "a second run" in paused_through_the_end(saved).node.heartbeats.stalls.current.reason
 
 
 def test_a_handover_whose_majority_has_died_can_be_cancelled(saved):

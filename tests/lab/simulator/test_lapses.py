@@ -11,7 +11,7 @@ from tests.lab.simulator.staging import (
 )
 
 
-def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
+def test_a_member_stays_undialable_while_later_joiners_cannot_dial_it():
     """It shares the only voter's NAT, and the one member that had failed to dial it dies."""
     lab = [Host("door", nat="A", forwarded=True), Host("inside", nat="A")]
     world = group([*lab, Host("first", "b", nat="B")])
@@ -21,7 +21,7 @@ def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
     world.join(Host("later", "b", nat="C"))
     for _ in range(200):
         world.timeline.run(0.25)
-        assert "inside" in view(world).hidden
+        assert "inside" in view(world).undialable
 
 
 def test_a_joiner_does_not_share_again_a_copy_whose_updates_are_gone():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmfill.group.leader import jury
+from swarmfill.group.leader import selecting
 from tests.lab.simulator.staging import (
     group,
     run_briskly_until,
@@ -32,13 +32,13 @@ def test_a_death_moves_no_other_owners_stripes(victim):
 
 
 def test_the_leader_weighs_the_members_claims_once_in_a_step(monkeypatch):
-    world, rule, steps = group("aabbcc", striped=True), jury.rule, []
+    world, rule, steps = group("aabbcc", striped=True), selecting.select, []
     take_steps(world, 1)
 
     def counted(view, *facts):
         steps.append(view.index)
         return rule(view, *facts)
 
-    monkeypatch.setattr(jury, "rule", counted)
+    monkeypatch.setattr(selecting, "select", counted)
     take_steps(world, 5)
     assert len(steps) == len({*steps}) >= 4

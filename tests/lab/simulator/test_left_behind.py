@@ -31,7 +31,7 @@ def test_a_learner_asks_a_member_that_is_ahead_although_that_one_has_stalled():
     assert world.checker.recoveries == 1
 
 
-def test_a_worker_that_fell_behind_tries_the_hidden_members_once_the_open_one_has_left():
+def test_a_worker_that_fell_behind_tries_the_undialable_members_once_the_open_one_has_left():
     world = group([Host("w0"), *(Host(f"w{n}", nat="A") for n in (1, 2, 3))], log_steps=1)
     spare = world.join(Host("spare", nat="B"), standby=True)
     take_steps(world, 5)

@@ -8,13 +8,13 @@ from swarmfill.group.leader import voters
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.log.records import Member
 from swarmfill.group.members.reachability import Knocker, Reports
-from swarmfill.group.node.heartbeats import Beats
+from swarmfill.group.node.heartbeats import Heartbeats
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.world import World
 from swarmfill.transfer.fetch.roster import Roster
 from swarmfill.transfer.fetch.wall import Wall
-from swarmfill.worker.checking.credence import Credence
+from swarmfill.worker.checking.verification import VerificationStatus
 from tests.lab.simulator.nats import labs, one_open, unheard_standby
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -56,10 +56,10 @@ def test_one_member_that_can_be_dialled_is_enough_to_train_and_to_join(job):
 
 @pytest.mark.parametrize("rejects", [False, True])
 @pytest.mark.parametrize("regions", ["aaaBBBCCC", "aaBBBCCC", "a" * 12 + "BBCC" * 4])
-def test_the_proposer_dies_and_no_hidden_member_is_lost_with_it(regions, rejects):
+def test_the_proposer_dies_and_no_undialable_member_is_lost_with_it(regions, rejects):
     world = labs(regions, rejects)
-    hidden = {name for name, host in world.network.hosts.items() if host.nat}
-    assert {*view(world).hidden} == hidden == view(world).attached.keys()
+    undialable = {name for name, host in world.network.hosts.items() if host.nat}
+    assert {*view(world).undialable} == undialable == view(world).attached.keys()
     assert not world.workers["w0"].sidecar.status.single_point
     steps, dead = len(world.checker.step_times), view(world).proposer
     world.kill(dead, silent=True)
@@ -68,36 +68,36 @@ def test_the_proposer_dies_and_no_hidden_member_is_lost_with_it(regions, rejects
     assert max(gaps_s(world, steps - 1)) < 3
     assert [each.name for each in view(world).outcasts] == [dead]
     assert not any(each.life.pulls > 1 for each in world.live())
-    assert len(hidden.intersection(view(world).voters)) <= 1
+    assert len(undialable.intersection(view(world).voters)) <= 1
 
 
 def test_the_first_outsider_joins_a_lab_that_has_one_open_port():
     def story():
         world = labs("AAAAA")
-        assert not view(world).hidden
+        assert not view(world).undialable
         joiner = world.join(Host("far", "b", nat="B"), ["w0"])
         world.timeline.run(20)
         assert joiner.join_s
         assert_all_train(world)
-        assert {*view(world).members} - {*view(world).hidden} == {"w0"}
+        assert {*view(world).members} - {*view(world).undialable} == {"w0"}
 
     assert_needs_its_rule(story, Roster, "_seems_walled", lambda self: False)
 
 
-def test_the_first_outsider_has_every_hidden_member_marked_in_one_round_of_knocks():
+def test_the_first_outsider_has_every_undialable_member_marked_in_one_round_of_knocks():
     def story():
         world = labs("AAAAAAAA")
         joiner = world.join(Host("far", "b", nat="B"), ["w0"])
         run_briskly_until(world, lambda: "far" in view(world).members)
         world.timeline.run(3)
-        assert {*view(world).members} - {*view(world).hidden} <= {"w0", "far"}
+        assert {*view(world).members} - {*view(world).undialable} <= {"w0", "far"}
         world.timeline.run(2.5)
         assert joiner.training
 
     assert_needs_its_rule(story, Knocker, "walled", lambda self: None)
 
 
-def test_an_outsider_that_pulls_again_waits_only_once_for_the_other_jurors():
+def test_an_outsider_that_pulls_again_waits_only_once_for_the_other_proven_members():
     """It pulls again only if its parts came at different steps, which varies by seed."""
 
     def pulls(seed):
@@ -126,17 +126,17 @@ def test_a_newcomer_that_only_its_own_lab_can_dial_costs_no_gradient():
     assert_needs_its_rule(lambda: play(320601000), Knocker, "_newcomers", lambda self: [])
 
 
-def test_a_newcomer_behind_the_only_voters_nat_is_found_hidden():
+def test_a_newcomer_behind_the_only_voters_nat_is_found_undialable():
     def story():
         world = labs("AABBB")
         assert view(world).voters == ("w0",)
         world.join(Host("near", "a", nat="A"))
         world.timeline.run(5)
-        assert {*view(world).members} - {*view(world).hidden} == {"w0"}
-        assert "near" in view(world).hidden
+        assert {*view(world).members} - {*view(world).undialable} == {"w0"}
+        assert "near" in view(world).undialable
         world.join(Host("open", "c"))
         world.timeline.run(5)
-        assert {*view(world).members} - {*view(world).hidden} == {"w0", "open"}
+        assert {*view(world).members} - {*view(world).undialable} == {"w0", "open"}
 
     assert_needs_its_rule(story, Knocker, "_newcomers", lambda self: [])
 
@@ -157,7 +157,7 @@ def test_an_owner_that_only_its_own_lab_can_dial_loses_its_stripes_and_no_gradie
     assert_all_train(world)
 
 
-def test_outsiders_that_serve_each_other_still_find_that_they_reach_only_one_juror():
+def test_outsiders_that_serve_each_other_still_find_that_they_reach_only_one_proven_member():
     world = labs("AA", part_bytes=(1 << 20,), transfer_s=1.5, shared_uplink=True)
     joiners = [world.join(each, ["w0"]) for each in hosts("bbbb", 2)]
     world.timeline.run(15)
@@ -173,10 +173,12 @@ def test_a_member_that_is_cut_off_does_not_vouch_alone():
         world.timeline.run(9)
         assert not joiner.sidecar.donor.held
 
-    assert_needs_its_rule(story, Roster, "_seems_walled", lambda self: len(self.jurors) == 1)
+    assert_needs_its_rule(
+        story, Roster, "_seems_walled", lambda self: len(self.proven_members) == 1
+    )
 
 
-def test_copies_of_the_one_reachable_juror_do_not_second_its_flipped_bit():
+def test_copies_of_the_one_reachable_proven_member_do_not_second_its_flipped_bit():
     def story():
         world = labs("aBBCC", hash_s=4.0, transfer_s=0.05)
         run_briskly_until(world, lambda: not view(world).audited)
@@ -190,12 +192,14 @@ def test_copies_of_the_one_reachable_juror_do_not_second_its_flipped_bit():
         others[0].spike = 100.0  # It calls an audit.
         world.timeline.run(5)
         assert all(each.training and each.life.pulls == 1 for each in others)
-        assert view(world).jurors == [
-            name for name in view(world).members if name in view(world).hidden
+        assert view(world).proven_members == [
+            name for name in view(world).members if name in view(world).undialable
         ]
 
-    copied = Credence.copied
-    assert_needs_its_rule(story, Credence, "copied", lambda self, step, *_: copied(self, step))
+    copied = VerificationStatus.copied
+    assert_needs_its_rule(
+        story, VerificationStatus, "copied", lambda self, step, *_: copied(self, step)
+    )
 
 
 def test_a_member_gets_its_roles_back_once_its_port_is_opened():
@@ -203,7 +207,7 @@ def test_a_member_gets_its_roles_back_once_its_port_is_opened():
     assert view(world).voters == ("w0",)
     world.network.hosts |= {n: replace(host, nat="") for n, host in world.network.hosts.items()}
     world.timeline.run(15)
-    assert (view(world).hidden, view(world).attached, len(view(world).voters)) == ((), {}, 5)
+    assert (view(world).undialable, view(world).attached, len(view(world).voters)) == ((), {}, 5)
     assert_all_train(world)
 
 
@@ -222,7 +226,7 @@ def test_voters_that_cannot_reach_each_other_can_be_recovered_from():
     assert world.checker.recoveries == 1
 
 
-def test_a_hidden_worker_in_mid_repair_finds_the_recovered_run():
+def test_an_undialable_worker_in_mid_repair_finds_the_recovered_run():
     def story():
         world = labs("aaa", log_steps=10)
         spare = world.join(Host("spare", nat="B"), standby=True)
@@ -236,11 +240,11 @@ def test_a_hidden_worker_in_mid_repair_finds_the_recovered_run():
         assert world.checker.recoveries == 1
         assert spare.training
 
-    idle = Beats.idle
-    assert_needs_its_rule(story, Beats, "idle", lambda *given: idle(*given[:-2], [], False))
+    idle = Heartbeats.idle
+    assert_needs_its_rule(story, Heartbeats, "idle", lambda *given: idle(*given[:-2], [], False))
 
 
-def test_a_member_that_dies_as_it_is_knocked_at_is_not_taken_for_hidden():
+def test_a_member_that_dies_as_it_is_knocked_at_is_not_taken_for_undialable():
     world = group("aaa")
     knock, joiner = world.network.knock, world.join(Host("new"))
 
@@ -252,10 +256,10 @@ def test_a_member_that_dies_as_it_is_knocked_at_is_not_taken_for_hidden():
     world.network.knock = kill_first
     world.timeline.run(5)
     assert joiner.lane.dead
-    assert not any(each.hidden for each in world.checker.runs[view(world).run].views.values())
+    assert not any(each.undialable for each in world.checker.runs[view(world).run].views.values())
 
 
-def test_a_hidden_newcomer_does_not_stall_a_sum_in_stripes():
+def test_an_undialable_newcomer_does_not_stall_a_sum_in_stripes():
     def story():
         world = labs("aBBCC", striped=True)
         steps, joiner = len(world.checker.step_times), world.join(Host("new", "b", nat="D"))
@@ -288,13 +292,13 @@ def test_a_newcomer_with_no_link_to_the_proposer_is_not_evicted_before_it_can_sa
 
 def test_a_mark_lapses_once_its_accuser_has_gone():
     world = labs("AAAAAb")
-    assert len(view(world).hidden) == 4
+    assert len(view(world).undialable) == 4
     world.leave("w5")
     world.timeline.run(35)
-    assert (view(world).hidden, len(view(world).voters)) == ((), 5)
+    assert (view(world).undialable, len(view(world).voters)) == ((), 5)
 
 
-def test_the_dead_do_not_become_a_majority_when_the_hidden_lose_their_seats():
+def test_the_dead_do_not_become_a_majority_when_the_undialable_lose_their_seats():
     members = {name: Member(name, 1, name, "") for name in "abcdefg"}
 
     def story():
@@ -333,7 +337,7 @@ def test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy(nat
     assert world.whole()
 
 
-def test_a_hidden_member_goes_on_if_the_only_other_hangs_for_good():
+def test_an_undialable_member_goes_on_if_the_only_other_hangs_for_good():
     world = one_open("x")
     world.pause("w0", 1000, trainer_only=True)
     world.timeline.run(8)
@@ -395,15 +399,15 @@ def test_the_largest_lab_votes_while_the_only_open_member_hangs():
 
 @pytest.mark.parametrize("nats", ["yzzzzz", "yyzzzz", "xyzzzz", "zzzyzx"])
 def test_the_largest_lab_votes_although_it_shares_its_region_with_others(nats):
-    hidden = [Host(f"h{n}", "far", nat=nat) for n, nat in enumerate(nats)]
-    world = group([*hosts("a"), *hidden])
+    undialable = [Host(f"h{n}", "far", nat=nat) for n, nat in enumerate(nats)]
+    world = group([*hosts("a"), *undialable])
     world.timeline.run(8)
     world.pause("w0", 1000, trainer_only=True)
     world.timeline.run(10)
     world.kill("w0")
     world.timeline.run(15)
     take_steps(world, 5)
-    assert {*view(world).members} == {each.name for each in hidden if each.nat == "z"}
+    assert {*view(world).members} == {each.name for each in undialable if each.nat == "z"}
 
 
 def test_a_lab_takes_all_seats_once_the_hung_open_member_falls_silent():
@@ -430,8 +434,8 @@ def test_two_open_members_come_back_after_a_hang_and_a_short_cut(after_s):
 
 
 def test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_replay():
-    hidden = [Host(f"h{n}", "far", nat="x") for n in range(3)]
-    world = group([*hosts("a"), *hidden], 0, log_steps=10)
+    undialable = [Host(f"h{n}", "far", nat="x") for n in range(3)]
+    world = group([*hosts("a"), *undialable], 0, log_steps=10)
     world.timeline.run(8)
     world.pause("w0", 16, trainer_only=True)
     world.timeline.run(8)
@@ -442,7 +446,7 @@ def test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_repla
 
 @pytest.mark.parametrize("compute_s", [0.2, 1.5])
 @pytest.mark.parametrize("lab", ["AAA", "AAAAA"])
-def test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link(lab, compute_s):
+def test_the_first_joiner_from_another_undialable_lab_is_not_taken_for_a_slow_link(lab, compute_s):
     world = labs(lab, striped=True)
     world.join(Host("far", "b", compute_s, nat="B"), ("w0",))
     run_briskly_until(world, lambda: "far" in view(world).ranked)

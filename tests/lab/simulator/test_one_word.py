@@ -1,4 +1,4 @@
-"""A copy that rests on one juror's word is no second opinion, whoever counts it."""
+"""A copy that rests on one proven member's word is no second opinion, whoever counts it."""
 
 import dataclasses
 
@@ -6,7 +6,7 @@ import pytest
 
 from swarmfill.group.events import Reloading
 from swarmfill.group.members import seconds
-from swarmfill.group.messages import Inquire, Wish
+from swarmfill.group.messages import Inquire, RequestKind
 from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator import model, story
 from swarmfill.lab.simulator.checkpoint import Checkpoint
@@ -34,15 +34,15 @@ def outsider_copies_the_seniors_flip(place, standby, **job):
     world.fault("w0", "has a bit flipped")
     world.workers["w0"].flip_bit(place)
     outsider = world.join(Host("out"), ("w0",), standby=standby)
-    run_briskly_until(world, lambda: outsider.sidecar.node.context.testimony)
+    run_briskly_until(world, lambda: outsider.sidecar.node.context.root_report)
     world.timeline.run(1.0 if standby else 0.1)
     return world
 
 
-def assert_the_two_right_jurors_win(world, neighbors):
+def assert_the_two_right_proven_members_win(world, neighbors):
     said = listen(world)
     insider = world.join(Host("in", nat="A"), neighbors, standby=True)
-    run_briskly_until(world, lambda: insider.sidecar.node.context.testimony)
+    run_briskly_until(world, lambda: insider.sidecar.node.context.root_report)
     world.workers["w1"].spike = 100.0  # It calls an audit.
     world.timeline.run(10)
     assert not said("fails") and world.workers["w0"].life.pulls == 1
@@ -76,13 +76,15 @@ def test_a_copy_breaks_no_tie():
 
 
 def test_a_later_join_elsewhere_does_not_make_a_copy_a_second():
-    assert_the_two_right_jurors_win(outsider_copies_the_seniors_flip(3, True), ("w1", "w2"))
+    assert_the_two_right_proven_members_win(outsider_copies_the_seniors_flip(3, True), ("w1", "w2"))
 
 
 @pytest.mark.parametrize("place", [1, 2, 3])
-def test_a_juror_is_no_witness_to_a_part_from_its_own_copy(place):
+def test_a_proven_member_is_no_witness_to_a_part_from_its_own_copy(place):
     job = {"part_bytes": (100 << 20,) * 6, "discovery": False}
-    assert_the_two_right_jurors_win(outsider_copies_the_seniors_flip(place, False, **job), ("out",))
+    assert_the_two_right_proven_members_win(
+        outsider_copies_the_seniors_flip(place, False, **job), ("out",)
+    )
 
 
 def test_a_copy_does_not_decide_a_recovery():
@@ -94,7 +96,7 @@ def test_a_copy_does_not_decide_a_recovery():
         recovery.choose(survivors)
 
 
-def juror_flips_after_giving_its_root(copies):
+def proven_member_flips_after_giving_its_root(copies):
     """It waits for a newcomer, which holds the right state and hangs."""
     world = group("a", step_s=1.5, discovery=False)
     joined(world, "a", proven=False)
@@ -109,8 +111,8 @@ def juror_flips_after_giving_its_root(copies):
 
 
 @pytest.mark.parametrize("copies", [1, 2])
-def test_a_jurors_first_root_stays_its_vote_against_copies_of_its_flip(copies):
-    world = juror_flips_after_giving_its_root(copies)
+def test_a_proven_members_first_root_stays_its_vote_against_copies_of_its_flip(copies):
+    world = proven_member_flips_after_giving_its_root(copies)
     said = listen(world)
     world.timeline.run(50)
     world.settle()
@@ -122,9 +124,9 @@ def test_a_member_that_pulls_again_asks_for_no_rank():
     world = group("aa", step_s=5.0)
     next_step(world)
     node = world.join(Host("new")).sidecar.node
-    run_briskly_until(world, lambda: node._petitioner._wish() is Wish.RANK)
+    run_briskly_until(world, lambda: node._requester._request_kind() is RequestKind.RANK)
     world.workers["new"].sidecar.submit(Reloading())
-    assert node._petitioner._wish() is None
+    assert node._requester._request_kind() is None
 
 
 def test_a_flip_in_a_member_that_was_evicted_after_it_gave_its_gradient_ends_no_run():
@@ -205,7 +207,7 @@ def test_an_outvoted_donor_whose_trainer_hangs_serves_no_more():
 
 
 @pytest.mark.parametrize("job", [{}, {"part_bytes": (8 << 20,) * 3}], ids=["whole", "in parts"])
-def test_a_join_through_a_flipped_juror_does_not_return_its_state(job):
+def test_a_join_through_a_flipped_proven_member_does_not_return_its_state(job):
     world = between_audits(LAB, **job)
     flip(world, "w0")
     outsider = world.join(Host("out"), ("w0",))
@@ -213,7 +215,7 @@ def test_a_join_through_a_flipped_juror_does_not_return_its_state(job):
     assert not outsider.corrupt and not world.checker.truth.excuses
 
 
-def test_a_second_juror_is_asked_with_no_wait_for_a_step():
+def test_a_second_proven_member_is_asked_with_no_wait_for_a_step():
     world = group(LAB, step_s=40.0)
     next_step(world)
     outsider, step = world.join(Host("out"), ("w0",)), view(world).step
@@ -232,7 +234,7 @@ def test_a_sound_outsider_is_not_stopped_for_its_only_witness_whose_apply_is_wro
     assert "out" not in said("`apply` must give")
 
 
-def test_a_join_does_not_wait_for_a_second_juror_that_cannot_say():
+def test_a_join_does_not_wait_for_a_second_proven_member_that_cannot_say():
     world = group(LAB)
     for name in ("w1", "w2"):
         world.workers[name].sidecar.donor._server.examine = lambda answer, _: answer(None)
@@ -243,8 +245,8 @@ def test_a_join_does_not_wait_for_a_second_juror_that_cannot_say():
 
 
 def outsider_pulls_from_a_flipped_gateway(seed):
-    hidden = [Host(f"w{number}", nat="A") for number in range(3, 9)]
-    world = group([*LAB, *hidden], seed, **unsealed(20.0))
+    undialable = [Host(f"w{number}", nat="A") for number in range(3, 9)]
+    world = group([*LAB, *undialable], seed, **unsealed(20.0))
     take_steps(world, 3)
     world.timeline.run(1)
     flip(world, "w0")
@@ -254,31 +256,31 @@ def outsider_pulls_from_a_flipped_gateway(seed):
 
 @pytest.mark.parametrize("seed", [0, 1])
 @pytest.mark.parametrize("dead", [3, 7])
-def test_jurors_that_died_silently_do_not_use_up_a_joiners_turns(dead, seed):
+def test_proven_members_that_died_silently_do_not_use_up_a_joiners_turns(dead, seed):
     world, outsider = outsider_pulls_from_a_flipped_gateway(seed)
     run_briskly_until(world, lambda: outsider.life.pulls)
-    for name in view(world).jurors[1 : 1 + dead]:
+    for name in view(world).proven_members[1 : 1 + dead]:
         world.kill(name, silent=True)
     run_briskly_until(world, lambda: outsider.life.is_verified)
-    assert outsider.corrupt and outsider.life.credence.disputes
+    assert outsider.corrupt and outsider.life.verification.disputes
 
 
-def test_jurors_that_cannot_say_do_not_end_the_wait_for_one_that_can():
+def test_proven_members_that_cannot_say_do_not_end_the_wait_for_one_that_can():
     world, outsider = outsider_pulls_from_a_flipped_gateway(0)
-    jurors = view(world).jurors
-    for name in jurors[1:3] + jurors[4:]:
+    proven_members = view(world).proven_members
+    for name in proven_members[1:3] + proven_members[4:]:
         world.workers[name].sidecar.donor._server.examine = lambda answer, _: answer(None)
     run_briskly_until(world, lambda: outsider.life.is_verified)
-    assert outsider.corrupt and outsider.life.credence.disputes
+    assert outsider.corrupt and outsider.life.verification.disputes
 
 
-def test_no_turn_is_lost_when_the_jury_has_shrunk_since_the_last():
+def test_no_turn_is_lost_when_proven_members_have_gone_since_the_last():
     world = group([*LAB, *(Host(f"w{number}", nat="A") for number in (3, 4))])
     take_steps(world, 6)
     gateway, sent = world.workers["w0"].sidecar.node.context, []
     gateway.send = lambda peer, body, *_: sent.append(peer.address)
     seconds.receive(gateway, gateway.peers.at("out"), Inquire(1, "w0", turn=4))
-    assert sent == [view(world).jurors[1]]
+    assert sent == [view(world).proven_members[1]]
 
 
 def test_a_founder_is_idle_only_until_a_gradient_of_its_is_used():
@@ -287,7 +289,7 @@ def test_a_founder_is_idle_only_until_a_gradient_of_its_is_used():
     assert {(each.step > 0, each.idle_founder) for each in views} == {(False, "w0"), (True, "")}
 
 
-def test_the_only_jurors_flip_at_rest_does_not_beat_a_newcomers_right_state():
+def test_the_only_proven_members_flip_at_rest_does_not_beat_a_newcomers_right_state():
     world = group("a", step_s=1.5)
     (newcomer,) = joined(world, "a", proven=False)
     take_steps(world, 1)
@@ -296,7 +298,7 @@ def test_the_only_jurors_flip_at_rest_does_not_beat_a_newcomers_right_state():
     assert keeps_its_first_state(world) and newcomer.training and not world.checker.truth.excuses
 
 
-def test_a_dead_jurors_flip_does_not_stop_every_live_worker():
+def test_a_dead_proven_members_flip_does_not_stop_every_live_worker():
     world = World(0, model.Job(step_s=1.5))
     world.launch(hosts("aaa"))
     run_briskly_until(world, lambda: world.workers["w0"].step == 1)
@@ -358,7 +360,7 @@ def test_nor_does_a_checkpoint_hold_it(standbys):
     assert checkpoint.lane.dead and (checkpoint.pulled or said("has changed since its root"))
 
 
-def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_jurors_flip():
+def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_proven_members_flip():
     world = between_audits(LAB, setup_s=4.0)
     flip(world, "w0")
     checkpoint = Checkpoint(world, "a", ("w0",))
@@ -368,7 +370,7 @@ def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_jurors_flip():
 
 
 @pytest.mark.parametrize("step_s", [0.02, 0.4, 40.0])
-def test_a_hidden_juror_confirms_a_checkpoint_from_outside(step_s):
+def test_an_undialable_proven_member_confirms_a_checkpoint_from_outside(step_s):
     world = group([dataclasses.replace(each, compute_s=0.01) for each in LAB], step_s=step_s)
     world.timeline.run(8)
     checkpoint = Checkpoint(world, "a", ("w0",))
@@ -377,7 +379,7 @@ def test_a_hidden_juror_confirms_a_checkpoint_from_outside(step_s):
 
 
 @pytest.mark.parametrize("flipped", [False, True])
-def test_a_hidden_juror_that_hangs_or_is_wrong_costs_no_checkpoint(flipped):
+def test_an_undialable_proven_member_that_hangs_or_is_wrong_costs_no_checkpoint(flipped):
     world = between_audits(LAB, setup_s=4.0)
     flip(world, "w1") if flipped else world.pause("w1", 30.0)
     world.pause("w2", 30.0 * (not flipped))
@@ -390,7 +392,7 @@ def test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program():
     """They are all that it can reach at first, and no routine audit comes to find them."""
     hosts_ = [Host(f"w{number}", "bbaaaa"[number]) for number in range(6)]
     world = between_audits(hosts_, setup_s=4.0, discovery=False)
-    world.fault("four jurors", "have an apply that differs")
+    world.fault("four proven members", "have an apply that differs")
     for each in world.live()[2:]:
         each.defect, each.differs_at = "apply", view(world).step + 1
     take_steps(world, 2)
@@ -402,7 +404,7 @@ def test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program():
 
 
 @pytest.mark.parametrize("victim", ["w0", "w1"])
-def test_one_jurors_bytes_and_anothers_root_are_two_words(victim):
+def test_one_proven_members_bytes_and_anothers_root_are_two_words(victim):
     world = group("ab", hash_s=0.25, transfer_s=0.01, part_bytes=(1 << 12,) * 2)
     take_steps(world, 20)
     standby = world.join(Host("spare"), standby=True)

@@ -61,7 +61,7 @@ def standby_is_promoted_as_it_is_outvoted():
     standby.flip_bit()
     step = standby.step  # It has given its root of this step already.
     run_briskly_until(world, lambda: standby.step > step)
-    standby.promoted_by = events.Verdict
+    standby.promoted_by = events.AuditResult
     world.timeline.run(3)
     world.settle()
     assert standby.training and standby.life.pulls == 2
@@ -181,7 +181,7 @@ def senior_and_a_newcomer_against_two_juniors(senior_flips, seed=0):
     return question, world
 
 
-def test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy():
+def test_an_operator_is_advised_to_take_the_senior_if_two_proven_members_vouched_for_its_copy():
     question, world = senior_and_a_newcomer_against_two_juniors(senior_flips=False)
     assert "An audit would choose w0's." in question and not world.checker.truth.excuses
 
@@ -192,10 +192,10 @@ def test_and_the_juniors_if_the_copy_only_repeats_the_senior(seed):
     assert "An audit would choose j0's." in question
 
 
-def test_a_juror_that_flips_after_its_last_check_does_not_beat_its_copy_unasked():
+def test_a_proven_member_that_flips_after_its_last_check_does_not_beat_its_copy_unasked():
     world = group("aa")
     world.kill("w0")
-    copy = world.join(Host("w0"), ("w1",))  # Under that name, it needs no second juror.
+    copy = world.join(Host("w0"), ("w1",))  # Under that name, it needs no second proven member.
     run_briskly_until(world, lambda: copy.sidecar.donor.held)
     world.timeline.run(8)
     flip(world, "w1")

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from swarmfill import JoinRefused
-from swarmfill.group.leader.hearing import Hearing
+from swarmfill.group.leader.root_collector import RootCollector
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.state_reader import StateReader
@@ -123,7 +123,7 @@ RULES = {
     "no reload": (last_sound_one_leaves_during_two_repairs, SelfCheck, "needs_parts", False),
     "a tie waits for a repair": (
         only_sound_copy_is_with_one_that_was_outvoted,
-        Hearing,
+        RootCollector,
         "damaged",
         lambda _: set(),
     ),

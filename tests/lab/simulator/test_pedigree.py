@@ -4,7 +4,7 @@ import pytest
 
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.roots import Lineage
-from swarmfill.worker.checking.credence import Credence
+from swarmfill.worker.checking.verification import VerificationStatus
 from tests.lab.simulator.staging import flip_in_apply, group, next_step, take_steps
 
 
@@ -16,7 +16,7 @@ def test_independent_workers_that_pass_for_copies_do_not_excuse_a_tie(monkeypatc
     def forgetful(self):
         return Lineage(since=100, donor="w1") if self._name == "w2" else Lineage()
 
-    monkeypatch.setattr(Credence, "lineage", property(forgetful))
+    monkeypatch.setattr(VerificationStatus, "lineage", property(forgetful))
     with pytest.raises(Violation, match="could have shown which state is right"):
         flip_in_apply(world, "w0")
         world.timeline.run(5)

@@ -176,7 +176,7 @@ def test_survivors_with_the_recovered_state_replay_and_a_corrupt_one_pulls():
     assert {w.name for w in world.live() if w.life.pulls > pulls[w.name]} == {"w3"}
 
 
-def test_a_hung_juror_that_wakes_to_break_a_tie_keeps_its_seat():
+def test_a_hung_proven_member_that_wakes_to_break_a_tie_keeps_its_seat():
     world = group("aaa")
     take_steps(world, 3)
     members = dict(view(world).members)

@@ -119,8 +119,8 @@ def misbuilt_workers_join(differs_at=None):
             joiners.append(world.join(next(hosts), ["w0", "w1"]))
         world.timeline.run(0.1)
         # One that has stopped is replaced by a sound worker of the same name.
-        seated = [each for each in joiners if Truth.is_juror(view(world), each)]
-        assert not seated, "a misbuilt worker is a juror"
+        seated = [each for each in joiners if Truth.is_proven_member(view(world), each)]
+        assert not seated, "a misbuilt worker is a proven member"
 
 
 def skip_the_newest(ledger, touched, advance=Ledger.advance):
@@ -236,7 +236,7 @@ RULES = {
     ),
     "a donor is not its own witness": (
         only_donor_has_a_corrupt_part,
-        (Check, "_suffices", lambda _, jurors, part_group: bool(jurors)),
+        (Check, "_suffices", lambda _, proven_members, part_group: bool(proven_members)),
         "promise 3",
     ),
     "every part is checked": (
@@ -262,7 +262,7 @@ RULES = {
     "only every part proves apply": (
         apply_is_wrong_for_one_part,
         (Ledger, "rolled", property(lambda ledger: min(ledger.held.values()) < ledger.step)),
-        "is a juror",
+        "is a proven member",
     ),
     "no root outlives its step": (
         parts_are_hashed_while_the_last_are_in_flight,

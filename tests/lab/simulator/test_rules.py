@@ -9,14 +9,14 @@ from swarmfill.group.allreduce.round import Round
 from swarmfill.group.allreduce.sums import Sum
 from swarmfill.group.catchup.learner import Failure
 from swarmfill.group.context import Context
-from swarmfill.group.leader import jury, voters
+from swarmfill.group.leader import selecting, voters
 from swarmfill.group.leader.eviction import Inquiry
-from swarmfill.group.leader.heir import Bench, Seating
+from swarmfill.group.leader.proven_members import ProvenMembers, ProvenSet
 from swarmfill.group.log import records
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Envelope, Offer, Prepare, Promise, Send, Vote, Wish
+from swarmfill.group.messages import Envelope, Offer, Prepare, Promise, RequestKind, Send, Vote
 from swarmfill.group.node import status
-from swarmfill.group.node.lifecycle import Petitioner
+from swarmfill.group.node.lifecycle import Requester
 from swarmfill.group.node.machine import Node
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.group.paxos import recovery
@@ -246,10 +246,10 @@ def odd_joiners_outnumber_the_members(defect="apply"):
 
 
 def seat_everybody(*_):
-    return Bench(())
+    return ProvenSet(())
 
 
-def only_juror_pauses_beside_a_wrong_length():
+def only_proven_member_pauses_beside_a_wrong_length():
     world = group("a")
     world.fault("w1", "has a wrong length")
     world.join(Host("w1", defect="length"))
@@ -409,19 +409,19 @@ RULES = {
     ),
     "newcomers have no say": (
         lambda: odd_joiners_outnumber_the_members("length"),
-        Seating,
-        "bench",
+        ProvenMembers,
+        "proven_set",
         seat_everybody,
     ),
     "the run's length": (
         lambda: odd_joiners_outnumber_the_members("length"),
-        jury,
+        selecting,
         "_choose_length",
         commonest_length,
     ),
-    "wait for the jury": (
-        only_juror_pauses_beside_a_wrong_length,
-        jury,
+    "wait for the proven members": (
+        only_proven_member_pauses_beside_a_wrong_length,
+        selecting,
         "_choose_length",
         commonest_length,
     ),
@@ -430,7 +430,7 @@ RULES = {
         survivor_is_corrupt,
         recovery,
         "_best",
-        lambda camps: next(iter(camps)),
+        lambda candidates: next(iter(candidates)),
     ),
     "a live group stays": (
         cut_off_member_is_recovered_and_the_cut_heals,
@@ -458,7 +458,7 @@ RULES = {
     "hold before accepting": (offer_arrives_without_its_update, records, "_check_update", nothing),
     "leavers stay": (
         only_voter_leaves,
-        Petitioner,
+        Requester,
         "_may_go",
         lambda self: not self._context.member,
     ),
@@ -485,15 +485,19 @@ RULES = {
     "the replay's digest": (replay_goes_wrong, Verifying, "_compare_replay", nothing),
     "the commit gate": (
         joiner_takes_its_time,
-        Petitioner,
-        "_wish",
-        lambda self, wish=Petitioner._wish: wish(self) if self._context.member else Wish.ADMIT,
+        Requester,
+        "_request_kind",
+        lambda self, kind=Requester._request_kind: (
+            kind(self) if self._context.member else RequestKind.ADMIT
+        ),
     ),
     "rank only the living": (
         joiner_hangs_on_the_doorstep,
-        Petitioner,
-        "_wish",
-        lambda self, wish=Petitioner._wish: Wish.RANK if self._context.member else wish(self),
+        Requester,
+        "_request_kind",
+        lambda self, kind=Requester._request_kind: (
+            RequestKind.RANK if self._context.member else kind(self)
+        ),
     ),
 }
 

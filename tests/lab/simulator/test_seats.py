@@ -105,7 +105,7 @@ def test_a_lone_worker_steps_although_its_link_to_the_proposer_has_failed():
     assert len(world.checker.step_times) > steps + 5
 
 
-def test_the_proposer_may_die_before_two_newcomers_are_found_hidden():
+def test_the_proposer_may_die_before_two_newcomers_are_found_undialable():
     world = group([Host(name, "x", 0.02) for name in ("w0", "w1")], step_s=0.0)
     world.network.far_s = 0.01
     world.timeline.run(5)
@@ -113,7 +113,7 @@ def test_the_proposer_may_die_before_two_newcomers_are_found_hidden():
         world.join(Host(name, name, 0.02, nat=name), ["w0", "w1"])
     world.run_until(lambda: {*"hi"} & {*view(world).voters}, "neither votes", look_s=0.01)
     take_steps(world, 2)
-    assert not view(world).hidden
+    assert not view(world).undialable
     world.kill("w0")
     goes_on(world)
 
@@ -125,11 +125,13 @@ def test_when_seats_are_given_up_most_of_the_next_voters_are_no_suspects():
             f"w{n}": Member(f"w{n}", n, f"w{n}", chance.choice("abc"), chance.random() < 0.4)
             for n in range(size)
         }
-        seasoned, current, suspects, hidden, untried = (
+        seasoned, current, suspects, undialable, untried = (
             tuple(name for name in members if chance.random() < share)
             for share in (0.8, 0.5, chance.random(), 0.2, 0.2)
         )
-        chosen = voters.choose(members, seasoned, current[:9], suspects, "", hidden, untried, True)
+        chosen = voters.choose(
+            members, seasoned, current[:9], suspects, "", undialable, untried, True
+        )
         heard = {*chosen} - {*suspects}
         assert len(chosen) % 2
         assert 2 * len(heard) > len(chosen) or len(suspects) == size

@@ -130,7 +130,7 @@ def two_newcomers_with_another_apply_join_a_lone_founder(job=None):
     said = listen(world)
     joiners = [world.join(Host(name, differs_at=differs_at)) for name in ("w1", "w2")]
     world.run_until(lambda: all(each.lane.dead for each in joiners), "they were not stopped")
-    assert sorted(said("from the only juror")) == ["w1", "w2"]
+    assert sorted(said("from the only proven member")) == ["w1", "w2"]
     assert joiners[0].state == joiners[1].state and not world.workers["w0"].life.pulls
     world.settle()
     assert is_clean(world)
@@ -148,8 +148,8 @@ def never(*_, **__):
     return iter(())
 
 
-def everybody_is_proven(step, root, votes, camp=rule._camp):
-    return camp(step, root, [each._replace(proven=True) for each in votes])
+def everybody_is_proven(step, root, votes, candidate=rule._candidate):
+    return candidate(step, root, [each._replace(proven=True) for each in votes])
 
 
 NEWCOMERS = two_newcomers_with_another_apply_join_a_lone_founder
@@ -192,12 +192,17 @@ RULES = {
         "_last_word",
         lambda _: {},
     ),
-    "only a proven apply votes": (NEWCOMERS, rule, "_camp", everybody_is_proven),
-    "also on parts": (functools.partial(NEWCOMERS, GUARDED), rule, "_camp", everybody_is_proven),
+    "only a proven apply votes": (NEWCOMERS, rule, "_candidate", everybody_is_proven),
+    "also on parts": (
+        functools.partial(NEWCOMERS, GUARDED),
+        rule,
+        "_candidate",
+        everybody_is_proven,
+    ),
     "early roots": (
         outsider_joins_in_a_slow_step,
         Leader,
-        "_early_verdict",
+        "_early_audit_result",
         lambda *_: None,
     ),
 }
@@ -285,7 +290,7 @@ def test_the_log_holds_each_parts_root_with_those_who_computed_it():
 
 
 @pytest.mark.parametrize("job", JOBS)
-def test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap(job):
+def test_a_flip_beside_a_hung_senior_proven_member_costs_one_short_gap(job):
     world = group("aaaa", **JOBS[job])
     take_steps(world, 6)
     next_step(world)
@@ -315,14 +320,14 @@ def test_no_gradient_from_a_large_guarded_states_flipped_part_counts():
     assert "w1" not in contributors(world, step + 1) or (given and not any(given))
 
 
-def test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer():
+def test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer():
     """Nothing can tell it from a newcomer with another `apply`."""
     world = group("a", step_s=1.5)
     (newcomer,), said = joined(world, "a", proven=False), listen(world)
     flip_in_apply(world, "w0")
     world.timeline.run(5)
     run = world.checker.runs[view(world).run]
-    assert said("from the only juror, w0") == ["w1"] and newcomer.life.held
+    assert said("from the only proven member, w0") == ["w1"] and newcomer.life.held
     assert run.lost_first(newcomer.step, newcomer.state) and newcomer.life.pulls == 1
 
 
@@ -350,7 +355,7 @@ def test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s():
 
 
 @pytest.mark.parametrize("step_s", [12.0, 25.0])
-def test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_slow(step_s):
+def test_an_outsider_that_is_outvoted_with_its_proven_member_joins_although_steps_are_slow(step_s):
     world = group(LAB)
     world.timeline.run(8)
     for each in world.live():
@@ -364,7 +369,7 @@ def test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_sl
     assert joiner.training and not joiner.corrupt
 
 
-def test_a_worker_that_has_restarted_under_a_jurors_name_seconds_no_checkpoint():
+def test_a_worker_that_has_restarted_under_a_proven_members_name_seconds_no_checkpoint():
     world = group("aa")
     world.kill("w0", silent=True)  # The only voter, so that it keeps its seat.
     restarted = world.join(Host("w0"), ("w1",))
@@ -390,7 +395,7 @@ def test_a_founder_that_flips_twice_keeps_a_right_copy():
     assert keeps_its_first_state(world) and not (founder.life.pulls or said("fails"))
 
 
-def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():
+def test_a_second_proven_member_that_comes_within_reach_during_the_wait_is_asked():
     world = between_audits(LAB, setup_s=4.0)
     flip(world, "w0")
     outsider = world.join(Host("out"), ("w0",))
@@ -400,11 +405,11 @@ def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():
     world.timeline.run(7)
     world.heal()
     world.timeline.run(20)
-    assert outsider.life.credence.disputes and not outsider.join_s
+    assert outsider.life.verification.disputes and not outsider.join_s
 
 
 def test_a_run_whose_juniors_differ_is_recovered_from_its_senior():
-    """The operator is asked, and is told whose state the longest-serving juror holds."""
+    """The operator is asked, and is told whose state the longest-serving proven member holds."""
     world = group("aa", hash_s=2.0, setup_s=2.0)
     for number in range(2, 9):
         world.join(Host(f"w{number}", differs_at=30))
@@ -419,7 +424,7 @@ def test_a_run_whose_juniors_differ_is_recovered_from_its_senior():
     assert "longest-serving" in question and is_clean(world)
 
 
-def test_a_large_states_flipped_bit_counts_only_until_its_spot_comes():
+def test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes():
     """An update rewrites all of it, so it cannot be hashed at every step."""
     world = group("aab", hash_s=0.25)
     take_steps(world, 6)

@@ -7,14 +7,14 @@ import pytest
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.group.catchup.delivery import Delivery
-from swarmfill.group.leader import jury
-from swarmfill.group.leader.hearing import Hearing
+from swarmfill.group.leader import selecting
+from swarmfill.group.leader.root_collector import RootCollector
 from swarmfill.group.log.records import View
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.roots import rule
 from swarmfill.worker import effects
-from swarmfill.worker.checking.credence import Credence
+from swarmfill.worker.checking.verification import VerificationStatus
 from swarmfill.worker.life.state import LifeState
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -124,7 +124,7 @@ def test_a_senior_that_returns_alone_is_named_in_every_log(caplog):
 def test_two_silent_seniors_whose_bits_flip_apart_are_repaired():
     world = group("aaaaa", **unsealed())
     take_steps(world, 8)
-    seniors = [world.workers[name] for name in view(world).jurors[:2]]
+    seniors = [world.workers[name] for name in view(world).proven_members[:2]]
     for place, senior in enumerate(seniors):
         senior.flip_in_apply(place)
     run_briskly_until(world, lambda: all(each.flips for each in seniors))
@@ -138,10 +138,10 @@ def test_two_silent_seniors_whose_bits_flip_apart_are_repaired():
 @pytest.mark.parametrize(
     ("story", "owner", "name", "mutant"),
     [
-        (juniors_wait_for_two_seniors_that_hang, jury, "_has_two_seniors", lambda *_: False),
+        (juniors_wait_for_two_seniors_that_hang, selecting, "_has_two_seniors", lambda *_: False),
         (silent_seniors_stop_the_run, View, "split", ()),
-        (silent_seniors_stop_the_run, Credence, "parts_from", lambda *_: False),
-        (an_audit_waits_for_a_copy_that_is_catching_up, Hearing, "_still_s", lambda _: 1e9),
+        (silent_seniors_stop_the_run, VerificationStatus, "parts_from", lambda *_: False),
+        (an_audit_waits_for_a_copy_that_is_catching_up, RootCollector, "_still_s", lambda _: 1e9),
     ],
 )
 def test_a_story_needs_its_rule(story, owner, name, mutant):
@@ -196,10 +196,10 @@ def parting_while_the_seniors_are_away(monkeypatch, pause_s, **job):
     return asked, view(world)
 
 
-def test_a_senior_with_a_large_state_saves_it_at_the_first_spot_that_differs(monkeypatch):
+def test_a_senior_with_a_large_state_saves_it_at_the_first_scrub_range_that_differs(monkeypatch):
     asked, last = parting_while_the_seniors_are_away(monkeypatch, 15.0, hash_s=0.04)
     (step,) = (step for kind, step in asked if kind is effects.Rescue)
-    assert 20 <= step <= 26  # One turn of spots takes five or six steps.
+    assert 20 <= step <= 26  # One turn of scrub ranges takes five or six steps.
     assert {each.name for each in last.split} == {*SENIORS} and not last.members
 
 
@@ -209,15 +209,15 @@ def test_a_senior_that_has_to_pull_keeps_its_old_state_until_its_apply_has_match
     assert effects.Apply in kinds[kinds.index(effects.Pull) : kinds.index(effects.Discard)]
 
 
-def a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor():
+def a_restarted_junior_is_not_stopped_by_the_audit_result_on_its_predecessor():
     """It follows from that step, as it would after a pull from juniors that lag."""
     world = parted()
     world.fault("juniors", "run another program")
-    verdicts, noticed = [], Worker._noticed
+    audit_results, noticed = [], Worker._noticed
 
     def note(worker, notice):
-        if worker.serial > 5 and isinstance(notice, events.Verdict) and notice.against:
-            verdicts.append(notice)
+        if worker.serial > 5 and isinstance(notice, events.AuditResult) and notice.against:
+            audit_results.append(notice)
         noticed(worker, notice)
 
     with pytest.MonkeyPatch.context() as patch:
@@ -227,12 +227,14 @@ def a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor():
         restarted.tell(events.Follow(view(world).run, PARTING_STEP, ("w0",), 1 << 20))
         restarted.lane.stop(1.0)
         world.timeline.run(0.9)
-    assert [{*each.against} for each in verdicts] == [{"j1", "j2"}]
+    assert [{*each.against} for each in audit_results] == [{"j1", "j2"}]
 
 
-def test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name():
-    story = a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor
-    assert_needs_its_rule(story, Delivery, "_without_namesake", lambda _, verdict: verdict)
+def test_an_audit_result_does_not_stop_a_restarted_worker_of_the_same_name():
+    story = a_restarted_junior_is_not_stopped_by_the_audit_result_on_its_predecessor
+    assert_needs_its_rule(
+        story, Delivery, "_without_namesake", lambda _, audit_result: audit_result
+    )
 
 
 def test_a_worker_in_mid_repair_stops_with_the_others():

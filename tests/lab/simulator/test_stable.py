@@ -185,8 +185,8 @@ def test_the_votes_wait_until_the_stable_members_are_known_to_reach_each_other()
 
 def test_stable_members_behind_nat_need_one_that_can_lead():
     members = {name: Member(name, 1, name, "", name in "abcd") for name in "abcdxyz"}
-    for hidden, chosen in ("abcd", "xyz"), ("bcd", "a"), ("cd", "abc"):
-        assert voters.choose(members, members, (), (), "x", {*hidden}) == tuple(chosen)
+    for undialable, chosen in ("abcd", "xyz"), ("bcd", "a"), ("cd", "abc"):
+        assert voters.choose(members, members, (), (), "x", {*undialable}) == tuple(chosen)
 
 
 def test_dead_standbys_do_not_hold_up_the_promotions_once_the_dead_trainers_are_evicted():

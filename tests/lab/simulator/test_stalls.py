@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill.group.events import Freezing
-from swarmfill.group.leader.steward import Steward
+from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from tests.lab.simulator.staging import gaps_s, group, take_steps, view
 
@@ -43,6 +43,6 @@ def test_every_member_learns_of_one_trainers_stay_and_counts_again_once_it_is_no
 def test_a_step_that_waits_for_its_sum_blames_no_trainer(monkeypatch):
     world = group("aaa", striped=True)
     take_steps(world, 5)
-    monkeypatch.setattr(Steward, "collect", lambda *_: None)
+    monkeypatch.setattr(SumCoordinator, "collect", lambda *_: None)
     world.timeline.run(20)
     assert all("sum is not finished" in each.sidecar.status.stalled for each in world.live())

@@ -118,7 +118,7 @@ def test_a_trainer_that_wakes_when_its_members_have_all_left_asks_its_neighbors(
     assert late.training and late.step >= view(world).step - 1
 
 
-def test_a_member_whose_address_lapses_is_found_hidden_and_the_lead_stays_with_another():
+def test_a_member_whose_address_lapses_is_found_undialable_and_the_lead_stays_with_another():
     world = group("aaaaa")
     world.timeline.run(5)
     network, lapsed = world.network, world.workers["w1"].sidecar
@@ -127,7 +127,7 @@ def test_a_member_whose_address_lapses_is_found_hidden_and_the_lead_stays_with_a
     for address in list(lapsed.links):
         network.disconnect(lapsed, address)
     world.timeline.run(8)
-    assert view(world).hidden == ("w1",)
+    assert view(world).undialable == ("w1",)
     world.kill("w0")
     take_steps(world, 5)
     assert view(world).proposer != "w1"

@@ -10,7 +10,7 @@ from swarmfill.group import context
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum
-from swarmfill.group.leader.steward import Steward
+from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.group.messages import Decided, Offer, Part
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -59,7 +59,7 @@ def newcomer_trains():
 
 
 def test_a_newcomer_gets_the_update_that_ranks_it_in_stripes():
-    assert_needs_its_rule(newcomer_trains, Steward, "_guests", lambda *_: {})
+    assert_needs_its_rule(newcomer_trains, SumCoordinator, "_guests", lambda *_: {})
 
 
 def owner_dies(name, silent=True, sent=False):
@@ -121,7 +121,7 @@ def test_an_owner_that_slows_to_a_crawl_costs_one_gap(name):
 
 
 def test_without_cutting_it_the_gap_is_long(monkeypatch):
-    monkeypatch.setattr(Steward, "_cut_laggard", lambda *_: 0)
+    monkeypatch.setattr(SumCoordinator, "_cut_laggard", lambda *_: 0)
     with pytest.raises((AssertionError, Violation)):
         owner_slows("w1")
 
@@ -182,7 +182,7 @@ def briskly():
 @pytest.mark.parametrize("rule", ["foresee", "_may_hurry"])
 def test_an_early_plan_and_an_early_proposal_each_save_a_crossing(rule, monkeypatch):
     usual_s = briskly()
-    monkeypatch.setattr(Steward, rule, lambda *_: None)
+    monkeypatch.setattr(SumCoordinator, rule, lambda *_: None)
     assert briskly() > usual_s + 0.035
 
 
@@ -238,7 +238,7 @@ def test_a_member_whose_copy_crawls_is_not_waited_for():
 
 
 def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeypatch, caplog):
-    monkeypatch.setattr("swarmfill.group.leader.steward._REMEMBERED_S", 1.0)
+    monkeypatch.setattr("swarmfill.group.leader.sum_coordinator._REMEMBERED_S", 1.0)
     world = group("aaaa", striped=True, update_bytes=100 << 20, step_s=3.0)
     take_steps(world, 8)
     world.timeline.run(1)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmfill.group.leader import jury
+from swarmfill.group.leader import selecting
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.state_reader import StateReader
@@ -126,7 +126,7 @@ def test_a_joiner_turns_to_witnesses_if_the_log_is_silent(monkeypatch):
         world.timeline.run(10)
         assert joiner.join_s
 
-    monkeypatch.setattr(jury, "early_verdict", lambda *_: None)
+    monkeypatch.setattr(selecting, "early_audit_result", lambda *_: None)
     assert_needs_its_rule(story, rolling, "_LOG_WAIT_S", 1e9)
 
 

@@ -1,4 +1,4 @@
-"""A copy is attributed to a juror that really vouched for it."""
+"""A copy is attributed to a proven member that really vouched for it."""
 
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
@@ -15,8 +15,9 @@ from tests.lab.simulator.staging import (
 GUARDED = {"part_bytes": (1 << 18,) * 4, "claim": "exact"}
 
 
-def test_a_copy_that_the_only_juror_contradicted_is_not_taken_for_a_copy_of_that_juror():
-    """An evicted member vouched for it. It differs from the juror's seal, but has no flip."""
+def test_a_copy_that_the_only_proven_member_contradicted_is_not_taken_for_its_copy():
+    """An evicted member vouched for it. It differs from the proven member's seal, but has no
+    flip."""
     world = group("ab", step_s=10.0, transfer_s=6.0, **GUARDED)
     next_step(world)
     world.timeline.run(9.5)
@@ -25,14 +26,15 @@ def test_a_copy_that_the_only_juror_contradicted_is_not_taken_for_a_copy_of_that
     world.timeline.run(0.5)
     world.cut(["w1"], ["w0"])
     run_briskly_until(world, lambda: joiner.sidecar.donor.held)
-    assert view(world).jurors == ["w0"] and not joiner.corrupt
+    assert view(world).proven_members == ["w0"] and not joiner.corrupt
     said = listen(world)
     world.timeline.run(8)
     assert joiner.life.pulls == 1 and said("Its state was left as it is") == ["joiner"]
 
 
 def test_a_root_counts_for_nothing_once_its_witness_has_withdrawn_that_state():
-    """The joiner waits for a second juror, and the first is outvoted and repaired meanwhile."""
+    """The joiner waits for a second proven member, and the first is outvoted and repaired
+    meanwhile."""
     world = group("aaa", part_bytes=(1 << 18,) * 4, transfer_s=0.05, **unsealed(1.5))
     world.cut(["joiner"], ["w1", "w2"])
     next_step(world)

@@ -10,19 +10,19 @@ import pytest
 from swarmfill import roots
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.conduct import Conduct
-from swarmfill.group.leader import heir, jury, proposer
-from swarmfill.group.leader.hearing import Hearing
+from swarmfill.group.leader import proposer, proven_members, selecting
 from swarmfill.group.leader.proposer import Leader
+from swarmfill.group.leader.root_collector import RootCollector
 from swarmfill.group.log.records import View
-from swarmfill.group.node.lifecycle import Petitioner
+from swarmfill.group.node.lifecycle import Requester
 from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.world import World
 from swarmfill.roots import Lineage, rule
 from swarmfill.transfer.fetch.roster import Roster
-from swarmfill.worker.checking.credence import Credence, Remedy
 from swarmfill.worker.checking.self_check import SelfCheck
+from swarmfill.worker.checking.verification import Remedy, VerificationStatus
 from swarmfill.worker.life.state import LifeState
 from swarmfill.worker.saving.custody import Custody
 from tests.lab.simulator.staging import (
@@ -91,9 +91,10 @@ def another_program_vouches_for_a_joiner():
     assert misled.corrupt and misled.proven
     joined_at = view(world).step
     run_briskly_until(world, lambda: misled.lane.dead)
-    assert view(world).step - joined_at < 30  # A turn of spots, at a fifth of each step, is 25.
+    # A turn of scrub ranges, at a fifth of each step, is 25.
+    assert view(world).step - joined_at < 30
     take_steps(world, 1)
-    assert sorted(view(world).jurors) == ["w0", "w1"]
+    assert sorted(view(world).proven_members) == ["w0", "w1"]
 
 
 def checkpoint_is_pulled_among_another_program():
@@ -104,7 +105,7 @@ def checkpoint_is_pulled_among_another_program():
     run_briskly_until(world, lambda: view(world).step == 31)
     checkpoint = Checkpoint(world, "b", ("w2", "w3", "w4"))
     run_briskly_until(world, lambda: checkpoint.pulled)
-    assert len(view(world).jurors) == 6, "an audit came first"
+    assert len(view(world).proven_members) == 6, "an audit came first"
     assert world.checker.runs[view(world).run].is_right(checkpoint.step, checkpoint.state)
 
 
@@ -113,7 +114,7 @@ def newcomers_differ_late(hang=None):
     joiners = [world.join(Host(f"w{number}", differs_at=16)) for number in range(2, 5)]
     world.fault("the joiners", "have an apply that differs from step 16")
     run_briskly_until(world, lambda: view(world).step == 16)
-    assert len(view(world).jurors) == 5
+    assert len(view(world).proven_members) == 5
     if hang:
         world.pause(hang, 4.0, trainer_only=True)
     take_steps(world, 2)
@@ -122,7 +123,7 @@ def newcomers_differ_late(hang=None):
     assert [world.workers[name].life.pulls for name in ("w0", "w1")] == [0, 1]
 
 
-def senior_juror_is_in_repair_as_two_programs_part():
+def senior_proven_member_is_in_repair_as_two_programs_part():
     """The others are two against two, and its repair is slow, if most of them agree at all."""
     world = group("aaa", transfer_s=1.5)
     for number in (3, 4):
@@ -164,20 +165,20 @@ def third_member_is_away_as_a_bit_flips():
     assert world.workers["w1"].life.pulls == 2 and not world.checker.truth.excuses
 
 
-def newcomer_is_outvoted_as_it_is_ranked_and_the_jurors_leave():
+def newcomer_is_outvoted_as_it_is_ranked_and_the_proven_members_leave():
     world = group("aaa", **unsealed(1.5))
     next_step(world)
     world.join(Host("w3"))
     run_briskly_until(world, lambda: "w3" in view(world).members)
     world.timeline.run(0.01)  # It has said all that it will of this step.
     wrong = world.workers["w3"].sidecar.node.context
-    wrong.testimony = msgspec.structs.replace(wrong.testimony, root=b"wrong")
+    wrong.root_report = msgspec.structs.replace(wrong.root_report, root=b"wrong")
     world.join(Host("w4"))
     run_briskly_until(world, lambda: "w4" in view(world).ranked)
     for name in ("w0", "w1", "w2"):
         world.leave(name)
     run_briskly_until(world, lambda: view(world).acting)
-    assert view(world).jurors == ["w4"]
+    assert view(world).proven_members == ["w4"]
 
 
 def standbys_outvote_the_only_member():
@@ -207,7 +208,7 @@ def last_right_copy_is_a_dropped_members():
     assert sorted(view(world).slots) == ["w0", "w2"] and world.checker.recoveries == 0
 
 
-def juror_is_outvoted_in_its_absence_and_left_alone():
+def proven_member_is_outvoted_in_its_absence_and_left_alone():
     world = group("aaa", **unsealed())
     (spare,) = standbys(world, 1)
     next_step(world)
@@ -219,7 +220,7 @@ def juror_is_outvoted_in_its_absence_and_left_alone():
     assert spare.training and world.workers["w0"].life.pulls == 1
 
 
-def misfits_outvote_the_only_juror():
+def misfits_outvote_the_only_proven_member():
     """A sound newcomer has no rank yet, so that only the misfits give gradients."""
     world = group("a")
     world.fault("the joiners", "have a wrong length")
@@ -246,12 +247,12 @@ def heir_turns_out_to_be_a_misfit():
     world.join(Host("w2"))
     run_briskly_until(world, lambda: len(view(world).members) == 3)
     world.leave("w0")
-    run_briskly_until(world, lambda: view(world).jurors == ["w1"])
+    run_briskly_until(world, lambda: view(world).proven_members == ["w1"])
     take_steps(world, 5)
-    assert view(world).jurors == ["w2"] and view(world).length == 16
+    assert view(world).proven_members == ["w2"] and view(world).length == 16
 
 
-def standby_replays_a_verdict_that_was_overturned():
+def standby_replays_an_audit_result_that_was_overturned():
     world = group("a")
     (late, *others), said = standbys(world, 3), listen(world)
     world.cut([late.name], world.workers)
@@ -311,8 +312,8 @@ def nothing(*_):
     return iter(())
 
 
-def by_numbers(step, root, votes, camp=rule._camp):
-    found = camp(step, root, votes)
+def by_numbers(step, root, votes, candidate=rule._candidate):
+    found = candidate(step, root, votes)
     return found._replace(seniority=-len(found.claims))
 
 
@@ -322,11 +323,11 @@ def everybody_seconds(step, claims, logged=b"", weigh=roots.weigh):
 
 
 def at_once(step, finding, *_):
-    return jury._Choice(finding.root, jury._verdict(step, finding))
+    return selecting._Choice(finding.root, selecting._audit_result(step, finding))
 
 
-def seated_for_good(seating, *arguments, bench=heir.Seating.bench):
-    return bench(seating, *arguments)._replace(acting=False)
+def seated_for_good(seating, *arguments, proven_set=proven_members.ProvenMembers.proven_set):
+    return proven_set(seating, *arguments)._replace(acting=False)
 
 
 def commonest(view, kinds):
@@ -335,7 +336,7 @@ def commonest(view, kinds):
 
 IN_PARTS = functools.partial(sources_die_in_a_repair, part_bytes=(3 << 16,) * 6)
 RULES = {
-    "out of line": (flipped_bit_makes_a_wild_gradient, jury, "out_of_line", lambda *_: False),
+    "out of line": (flipped_bit_makes_a_wild_gradient, selecting, "out_of_line", lambda *_: False),
     "a hash after the gradient": (bit_flips_after_the_audits_hash, SelfCheck, "hash", hash_once),
     "nothing is usual at first": (
         bit_flips_before_any_audit,
@@ -345,7 +346,7 @@ RULES = {
     ),
     "a copy counts after an audit": (
         another_program_vouches_for_a_joiner,
-        Credence,
+        VerificationStatus,
         "confirmed",
         property(lambda _: True, lambda *_: None),
     ),
@@ -355,18 +356,23 @@ RULES = {
         "seniors",
         {},
     ),
-    "two programs": (newcomers_differ_late, rule, "_camp", by_numbers),
-    "wait for the seniors": (lambda: newcomers_differ_late("w1"), jury, "_choose_root", at_once),
+    "two programs": (newcomers_differ_late, rule, "_candidate", by_numbers),
+    "wait for the seniors": (
+        lambda: newcomers_differ_late("w1"),
+        selecting,
+        "_choose_root",
+        at_once,
+    ),
     "no wait for a repair": (
-        senior_juror_is_in_repair_as_two_programs_part,
-        Petitioner,
-        "_blocks_verdict",
+        senior_proven_member_is_in_repair_as_two_programs_part,
+        Requester,
+        "_blocks_audit_result",
         lambda _: False,
     ),
-    "a standby counts": (standby_breaks_a_pairs_tie, Hearing, "testimonies", lambda *_: {}),
-    "a tie waits": (third_member_is_away_as_a_bit_flips, Hearing, "expected", lambda _: []),
+    "a standby counts": (standby_breaks_a_pairs_tie, RootCollector, "root_reports", lambda *_: {}),
+    "a tie waits": (third_member_is_away_as_a_bit_flips, RootCollector, "expected", lambda _: []),
     "no heir in repair": (
-        newcomer_is_outvoted_as_it_is_ranked_and_the_jurors_leave,
+        newcomer_is_outvoted_as_it_is_ranked_and_the_proven_members_leave,
         Conduct,
         "after",
         lambda conduct, slots, update, _, after=Conduct.after: after(conduct, slots, update, None),
@@ -379,16 +385,26 @@ RULES = {
         False,
     ),
     "no seat without a state": (
-        juror_is_outvoted_in_its_absence_and_left_alone,
-        heir.Seating,
+        proven_member_is_outvoted_in_its_absence_and_left_alone,
+        proven_members.ProvenMembers,
         "_alone_in_repair",
         lambda _: False,
     ),
-    "no jury, no change": (misfits_outvote_the_only_juror, jury, "_length_without_jury", commonest),
-    "an heir only acts": (heir_turns_out_to_be_a_misfit, heir.Seating, "bench", seated_for_good),
+    "no proven member, no change": (
+        misfits_outvote_the_only_proven_member,
+        selecting,
+        "_length_without_proven_members",
+        commonest,
+    ),
+    "an heir only acts": (
+        heir_turns_out_to_be_a_misfit,
+        proven_members.ProvenMembers,
+        "proven_set",
+        seated_for_good,
+    ),
     "dispute": (
-        standby_replays_a_verdict_that_was_overturned,
-        Credence,
+        standby_replays_an_audit_result_that_was_overturned,
+        VerificationStatus,
         "remedy",
         lambda *_: Remedy.REPAIR,
     ),
@@ -398,7 +414,12 @@ RULES = {
         "weigh",
         everybody_seconds,
     ),
-    "a hung juror goes": (lambda: founder_hangs(5, 0), proposer, "_HUNG_JUROR_S", 1e9),
+    "a hung proven member goes": (
+        lambda: founder_hangs(5, 0),
+        proposer,
+        "_HUNG_PROVEN_MEMBER_S",
+        1e9,
+    ),
     "newcomers get a rank": (
         lambda: founder_hangs(1, 2),
         Leader,
@@ -432,7 +453,7 @@ def test_a_copy_knows_on_whose_word_it_was_taken_though_it_lands_before_the_view
     spares = [world.join(Host(f"s{number}", "b"), standby=True) for number in range(2)]
     world.timeline.run(1.2)
     heard = world.workers["w0"].sidecar.node.context.peers.table
-    assert [heard[each.name].stance.testimony.lineage.donor for each in spares] == ["w0", "w0"]
+    assert [heard[each.name].state.root_report.lineage.donor for each in spares] == ["w0", "w0"]
 
 
 def test_a_standby_that_hangs_holds_up_a_disputed_step_once():
@@ -449,14 +470,14 @@ def test_a_standby_that_hangs_holds_up_a_disputed_step_once():
     assert waits_s[0] > 4 > 3 > waits_s[1]
 
 
-def test_a_hung_juror_is_not_replaced_by_a_worker_of_another_length():
+def test_a_hung_proven_member_is_not_replaced_by_a_worker_of_another_length():
     world = group("a")
     world.fault("w1", "has a wrong length")
     world.join(Host("w1", defect="length"))
     take_steps(world, 5)
     world.pause("w0", 60.0, trainer_only=True)
     world.timeline.run(59)
-    assert view(world).jurors == ["w0"]
+    assert view(world).proven_members == ["w0"]
 
 
 def test_a_run_is_not_recovered_at_the_step_of_a_pull_that_has_not_finished():

@@ -249,7 +249,7 @@ def overtaken(tmp_path, monkeypatch):
 
     monkeypatch.setattr(folders, "SILENCE_S", 0.1)
     for module in (folders, in_place):
-        monkeypatch.setattr(module, "beating", lambda *_: contextlib.nullcontext())
+        monkeypatch.setattr(module, "heartbeating", lambda *_: contextlib.nullcontext())
     return run
 
 

@@ -15,7 +15,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
-from swarmfill.checkpoint.writers import beating
+from swarmfill.checkpoint.writers import heartbeating
 from swarmfill.torch.integrations import folders, in_place, manifest, rotation, spares
 from tests.torch.integrations.kills import Killed, dead_writer_of, kill
 from tests.torch.integrations.programs import Steps, group, saving_with  # noqa: F401
@@ -34,7 +34,7 @@ def target(tmp_path, monkeypatch):
     """No claim is touched, so each writer that waits for another takes that for dead."""
     monkeypatch.setattr(folders, "SILENCE_S", 0.1)
     for module in (folders, in_place):
-        monkeypatch.setattr(module, "beating", lambda *_: contextlib.nullcontext())
+        monkeypatch.setattr(module, "heartbeating", lambda *_: contextlib.nullcontext())
     return tmp_path / "latest"
 
 
@@ -113,7 +113,7 @@ def test_a_writer_that_was_taken_for_dead_shows_that_it_still_writes(target, mon
         pytest.fail("No other writer would wait for it.")
 
     looked = []
-    monkeypatch.setattr(in_place, "beating", beating)
+    monkeypatch.setattr(in_place, "heartbeating", heartbeating)
     save(target, 4, "a", "x", lambda: remove_claims(target), look, "y")
     assert read(target) == ["a4"] * 2
 
@@ -430,7 +430,7 @@ def test_a_save_that_raises_leaves_the_folder_as_it_was(target):
 
 
 def wake_and_die(target):
-    """A paused writer's one write, with no beat after it."""
+    """A paused writer's one write, with no heartbeat after it."""
     (target / "x").write_text("a4")
 
 

@@ -227,7 +227,7 @@ def repairing(config, scheme, kind):
         while kind == "plain" and not told("repaired"):
             job.step(worker)
         if kind != "plain":
-            # At first the founder is the only juror, and one against one settles nothing.
+            # At first the founder is the only proven member, and one against one settles nothing.
             while sum(len(each) == 3 for each in job.contributors) < 6:
                 job.step(worker)
             sound = job.weights()["frozen.weight"]

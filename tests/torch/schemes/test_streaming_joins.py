@@ -88,7 +88,7 @@ def flip(trainer):
 def flip_while_idle(trainer):
     """Its worker may find the damage, and the repair must not wait for a commit that never comes.
 
-    Until that repair, the run's only juror vouches for nothing.
+    Until that repair, the run's only proven member vouches for nothing.
     """
     trainer.replica._sync_thread._waiting = True
     flip(trainer)

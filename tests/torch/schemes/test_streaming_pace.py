@@ -119,7 +119,7 @@ def play(sum_s, steps=1000):
     schedule, pace = Schedule.of(100, None, None, 10**9), pace_at_zero(0.4, [])
     step = applied = 0
     waited_s, step_ends, sum_ends, carried = 0.0, 0.4, math.inf, []
-    wish = timing = stopped_at = None
+    wanted_syncs = timing = stopped_at = None
     while step < steps:
         if (now := min(step_ends, sum_ends)) == step_ends:
             step, step_ends, stopped_at = step + 1, math.inf, now
@@ -127,13 +127,13 @@ def play(sum_s, steps=1000):
         else:
             applied, sum_ends = applied + pace.syncs, math.inf
             pace.heard(now, [timing], pace.syncs)
-            pace.syncs = min(max(wish, 1), schedule.most_syncs(36_000_000))
+            pace.syncs = min(max(wanted_syncs, 1), schedule.most_syncs(36_000_000))
         if step_ends == math.inf and step - applied <= schedule.overlap:
             waited_s, step_ends = waited_s + now - stopped_at, now + 0.4
             pace.resumed(now)
         left = applied + pace.syncs - step
         if sum_ends == math.inf and left <= 0:
-            wish, timing = pace.sending(now, left), pace.timing(now, applied + 1 - step)
+            wanted_syncs, timing = pace.sending(now, left), pace.timing(now, applied + 1 - step)
             sum_ends = now + sum_s(len(carried), pace.syncs)
             carried.append(pace.syncs)
         elif sum_ends == math.inf:

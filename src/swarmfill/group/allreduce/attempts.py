@@ -1,8 +1,9 @@
 """A member's side of a sum in stripes: which plan it follows, and who holds the total.
 
-Only the description of a large gradient climbs the trees. The leader's plan spreads with the beats,
-usually before any gradient is ready, and the driver moves the values. Everybody keeps its gradient
-until the step is decided, so a plan that fails, or that the ruling does not bear out, is replaced.
+Only the description of a large gradient climbs the trees. The leader's plan spreads with the
+heartbeats, usually before any gradient is ready, and the driver moves the values. Everybody keeps
+its gradient until the step is decided, so a plan that fails, or that the selection does not bear
+out, is replaced.
 
 A trainer may give its next gradient early. That sum then starts on the present plan's routes, and
 keeps the links busy while the step is decided and applied. See journal/two-sums-in-flight.md.
@@ -96,7 +97,7 @@ class Attempts:
         """`contribution` is the one that this worker has entered."""
         self._drop_outdated()
         for peer in self._context.peers.table.values():
-            plan = peer.stance.plan
+            plan = peer.state.plan
             if plan and self._is_newer(plan) and self._context.is_member(peer):
                 try:
                     self.check(plan)

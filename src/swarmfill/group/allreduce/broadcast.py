@@ -25,7 +25,7 @@ def relay(context: Context, offer: Offer, payload: Payload, direct: Iterable[str
     adopted = (
         peer.name
         for peer in context.peers.table.values()
-        if peer.stance.adopt and context.is_member(peer)
+        if peer.state.adopt and context.is_member(peer)
     )
     striped = is_striped(view, offer.record)
     # The far members come first: their copies take longest.
@@ -36,13 +36,13 @@ def relay(context: Context, offer: Offer, payload: Payload, direct: Iterable[str
             continue  # It fetches the decided update, as a learner does.
         peer = context.peer(name)
         # Whoever is further behind asks for records at its own pace, so nothing queues up here.
-        if peer.stance.index >= 0 and peer.stance.step < view.step - 1:
+        if peer.state.index >= 0 and peer.state.step < view.step - 1:
             continue
-        level = peer.stance.index == view.index
-        if peer.stance.index > view.index or (level and peer.gossip.holds >= offer.ballot):
+        level = peer.state.index == view.index
+        if peer.state.index > view.index or (level and peer.gossip.holds >= offer.ballot):
             continue
         # A newcomer is fetching it as a learner, from many members at once.
-        asks = level and peer.stance.lacks and not peer.stance.feed
+        asks = level and peer.state.lacks and not peer.state.feed
         whole = bool(payload) and (asks or not striped)
         tag = (offer.record.index, offer.ballot, whole)
         if context.trusts(name) and peer.due(Offer, tag, now, lacking=level):

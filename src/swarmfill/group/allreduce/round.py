@@ -145,7 +145,7 @@ class Round:
             self._send(context.peer(parent), self._sealed, Receipt.SKIP, direct=False)
         if self._late:
             self._send_direct(leader, self._late, Receipt.GRADIENT)
-        if not parent or leader == context.me.name or context.peer(leader).stance.want:
+        if not parent or leader == context.me.name or context.peer(leader).state.want:
             self._send_direct(leader, self._sealed, Receipt.SKIP)
 
     def is_possible(self, kind: Kind) -> bool:
@@ -203,7 +203,7 @@ class Round:
 
     def _ready_at(self, name: str) -> int:
         peer = self._context.peer(name)
-        return peer.gossip.ready if peer.stance.round == self.number else 0
+        return peer.gossip.ready if peer.state.round == self.number else 0
 
     def _enter(self) -> None:
         context, contribution = self._context, self._trainer.contribution
@@ -219,8 +219,8 @@ class Round:
         early = context.early_gradients.get(contribution.step, contribution)
         is_revised = (early.ticket, early.weight) != (contribution.ticket, contribution.weight)
         if (must_count := bool(self._trainer.patience_s)) or is_revised:
-            wishes = contribution.next_length, contribution.period_s
-            own.timings[rank] = Timing(*wishes, must_count, is_revised)
+            requests = contribution.next_length, contribution.period_s
+            own.timings[rank] = Timing(*requests, must_count, is_revised)
         if context.view.is_striped(len(contribution.payload)):
             self.contribution = contribution
         remarks = {rank: Remark(contribution.peak, contribution.lineage, contribution.parts)}
@@ -231,7 +231,7 @@ class Round:
             self._remarks |= remarks
 
     def _last_word(self) -> dict[int, Remark]:
-        context, told = self._context, self._context.testimony
+        context, told = self._context, self._context.root_report
         if not (told and told.root and told.step == context.view.step and context.view.audited):
             return {}
         rank = context.topology.rank[context.me.name]
@@ -264,6 +264,6 @@ class Round:
         self, peer: Peer, sealed: tuple[Part, Payload], enough: Receipt, direct: bool
     ) -> None:
         held = peer.gossip.receipt >= enough if direct else peer.gossip.merged
-        lacking = peer.stance.round == self.number and not held
+        lacking = peer.state.round == self.number and not held
         if peer.due((Part, enough, direct), self.number, self._context.clock.now, lacking):
             self._context.send(peer, msgspec.structs.replace(sealed[0], direct=direct), sealed[1])

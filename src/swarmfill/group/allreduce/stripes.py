@@ -145,7 +145,7 @@ def _duties(
     every_cell: tuple[Cell, ...], contributors: frozenset[str], length: int, size: int, me: str
 ) -> tuple[Duty, ...]:
     home = next(cell for cell in every_cell if me in cell.seats or me in cell.others)
-    fellows = tuple(name for name in home.members if name != me)
+    cell_peers = tuple(name for name in home.members if name != me)
     bounds = tuple(itertools.accumulate(sum(cell.shares) for cell in every_cell))
     regions: dict[str, list[Cell]] = {}
     for cell in every_cell:
@@ -163,7 +163,7 @@ def _duties(
             parent = None if home is root else above.owner(place)
             below = [*heads.values()] if home is root else []
             below += regions[home.region] if heads[home.region] is home else ()
-            followers = (*(cell.owner(place) for cell in below if cell is not home), *fellows)
+            followers = (*(cell.owner(place) for cell in below if cell is not home), *cell_peers)
         feeders = tuple(name for name in followers if name in contributors)
         found.append(Duty(start, min(start + size, length), parent, feeders, followers))
     return tuple(found)

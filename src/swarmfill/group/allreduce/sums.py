@@ -62,7 +62,7 @@ class Sum:
         self.hash_s = 0.0
         """How long the slowest contributor takes to hash its state."""
         self.setup_s = 0.0
-        """The most that any of them needs for a spot, however narrow."""
+        """The most that any of them needs for a scrub range, however narrow."""
         self.notes: dict[int, bytes] = {}
         self.timings: dict[int, Timing] = {}
 
@@ -85,7 +85,9 @@ class Sum:
         if total._mean and piece and contribution.weight != 1:
             piece = _scaled(payload, contribution.weight)
         length = contribution.length if flaw else len(payload)
-        kind = Kind(contribution.root or contribution.spot_root, length if total._mean else 0, flaw)
+        kind = Kind(
+            contribution.root or contribution.scrub_root, length if total._mean else 0, flaw
+        )
         pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
         total._put(kind, _Lot(1 << rank, pieces, striped))
         return total

@@ -15,11 +15,11 @@ from swarmfill.group.events import (
     LATEST,
     MAX_NAMED,
     ROW_VALUES,
+    AuditResult,
     Rejected,
     Roots,
     Standing,
     Stepped,
-    Verdict,
 )
 from swarmfill.group.log.records import Update, View
 from swarmfill.group.log.store import Entry
@@ -100,18 +100,18 @@ class Delivery:
             self._check_rejection(before, update)
         self.member = entry.member
         self._announce(entry.view)
-        if entry.record.verdict:
-            outputs.append(self._without_namesake(entry.record.verdict))
+        if entry.record.audit_result:
+            outputs.append(self._without_namesake(entry.record.audit_result))
         if update:
             outputs.append(_stepped(before, update, entry))
 
-    def _without_namesake(self, verdict: Verdict) -> Verdict:
-        """A verdict against an earlier process of this name must not stop this one."""
+    def _without_namesake(self, audit_result: AuditResult) -> AuditResult:
+        """An audit result against an earlier process of this name must not stop this one."""
         me, first = self._context.me, self._context.first_incarnation
-        if first <= verdict.incarnations.get(me.name, first) <= me.incarnation:
-            return verdict
-        against = tuple(name for name in verdict.against if name != me.name)
-        return msgspec.structs.replace(verdict, against=against)
+        if first <= audit_result.incarnations.get(me.name, first) <= me.incarnation:
+            return audit_result
+        against = tuple(name for name in audit_result.against if name != me.name)
+        return msgspec.structs.replace(audit_result, against=against)
 
     def _check_rejection(self, before: View, update: Update) -> None:
         rank = self._standing.rank if self._standing else None
@@ -154,7 +154,7 @@ class Delivery:
             split=view.split,
             handover=view.handover,
             senior_missed=view.senior_missed,
-            sole_juror=_sole_juror(view, name, seated),
+            sole_proven_member=_sole_proven_member(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),
         )
         if (
@@ -166,15 +166,15 @@ class Delivery:
 
 
 def _elders(view: View, name: str) -> tuple[str, ...] | None:
-    jurors = (each for each in view.members if each not in view.unproven)
-    first = tuple(itertools.islice(jurors, MAX_NAMED))
+    proven_members = (each for each in view.members if each not in view.unproven)
+    first = tuple(itertools.islice(proven_members, MAX_NAMED))
     return first[: first.index(name)] if name in first else None
 
 
-def _sole_juror(view: View, name: str, seated: bool) -> str:
+def _sole_proven_member(view: View, name: str, seated: bool) -> str:
     if len(view.members) - len(view.unproven) - seated > 1:
         return ""
-    return next((each for each in view.jurors if each != name), name)
+    return next((each for each in view.proven_members if each != name), name)
 
 
 def _stepped(before: View, update: Update, entry: Entry) -> Stepped:
@@ -207,7 +207,7 @@ def _stepped(before: View, update: Update, entry: Entry) -> Stepped:
         arrived=tuple(entry.record.ranked),
         farewells=before.farewells | entry.record.farewells,
         peak_limit=entry.view.peak_limit,
-        spot=entry.view.spot,
-        spot_root=update.spot_root,
+        scrub_range=entry.view.scrub_range,
+        scrub_root=update.scrub_root,
         root=update.root,
     )

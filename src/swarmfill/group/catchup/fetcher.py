@@ -214,7 +214,7 @@ class Fetcher:
         ahead = [
             each
             for each in self._suppliers.values()
-            if each.peer.stance.index >= download.record.index
+            if each.peer.state.index >= download.record.index
         ]
         holders = [each for each in ahead if each.peer.address not in download.lacking]
         return holders[:1] if download.doubted else holders

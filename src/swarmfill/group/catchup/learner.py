@@ -78,10 +78,10 @@ class Follower:
 
     @property
     def has_kept_pace(self) -> bool:
-        """It has followed for a while, and a beat that was not queued shows it to be level."""
+        """It has followed for a while, and a heartbeat that was not queued shows it to be level."""
         now, heard = self._context.clock.now, self.ahead_of(-1)
         fresh = any(now - peer.echo < _LATE_S + 2 * peer.least_rtt_s for peer in heard)
-        level = all(peer.stance.step <= self._context.view.step + 1 for peer in heard)
+        level = all(peer.state.step <= self._context.view.step + 1 for peer in heard)
         return now - self._began > _LINK_TEST_S and fresh and level
 
     @property
@@ -146,7 +146,8 @@ class Follower:
             self.source = None
 
     def poll_as_member(self, view: View, upstream: str | None) -> None:
-        """What comes down the tree arrives before the beat that announces it, or not at all."""
+        """What comes down the tree arrives before the heartbeat that announces it, or not at
+        all."""
         context = self._context
         self._stop_fetching()
         ahead = self.ahead_of(view.index)
@@ -196,7 +197,7 @@ class Follower:
         return [
             peer
             for peer in peers.table.values()
-            if peer.stance.index > index and peers.hears(peer) and peers.reachable(peer)
+            if peer.state.index > index and peers.hears(peer) and peers.reachable(peer)
         ]
 
     def _is_flowing(self, peer: Peer) -> bool:
@@ -204,15 +205,15 @@ class Follower:
         return self._context.clock.now - peer.heard_at <= SILENCE_S + 2 * peer.rtt_s
 
     def _feeding_unannounced(self) -> bool:
-        """The source's bytes are arriving, and its first beat is still queued behind them."""
+        """The source's bytes are arriving, and its first heartbeat is still queued behind them."""
         peers = self._context.peers
         source = peers.table.get(self.source) if self.source else None
-        return source is not None and not source.beat_at and peers.hears(source)
+        return source is not None and not source.heartbeat_at and peers.hears(source)
 
     def _may_be_arriving(self, view: View) -> bool:
-        """A member is sending a payload, and a beat behind that may say that it is ahead."""
+        """A member is sending a payload, and a heartbeat behind that may say that it is ahead."""
         context = self._context
-        level = (peer for peer in context.peers.table.values() if peer.stance.index == view.index)
+        level = (peer for peer in context.peers.table.values() if peer.state.index == view.index)
         return any(context.is_member(peer) and context.peers.is_sending(peer) for peer in level)
 
     def _failing(self, source: Peer, view: View | None, ahead: list[Peer]) -> bool:
@@ -222,9 +223,9 @@ class Follower:
             return True
         waited_s = context.clock.now - self._progress_at
         if view is None:
-            return source.name != "" and source.stance.index < 0 and waited_s > _STALL_S
-        level = source.stance.index <= view.index
-        if source.beat_at and level and not view.has(source.name, source.incarnation):
+            return source.name != "" and source.state.index < 0 and waited_s > _STALL_S
+        level = source.state.index <= view.index
+        if source.heartbeat_at and level and not view.has(source.name, source.incarnation):
             return True
         return bool(ahead) and level and waited_s > _STALL_S + 2 * self._step_s
 
@@ -257,7 +258,7 @@ class Follower:
         if view:
             self._members = view.members
             members = sorted(view.members.values(), key=lambda m: m.region != context.me.region)
-            members.sort(key=lambda member: member.name in view.hidden)
+            members.sort(key=lambda member: member.name in view.undialable)
             addresses = dict.fromkeys(m.address for m in members if m.name != context.me.name)
             listed = [each for each in self.sources if each in addresses]
             local = self._local_members(view) if self._is_settled else []
@@ -266,7 +267,7 @@ class Follower:
     def _local_members(self, view: View) -> list[str]:
         """A few that are likely to be near: those on this host, and then those of this region."""
         me = self._context.me
-        others = [m for m in view.members.values() if m.name not in (me.name, *view.hidden)]
+        others = [m for m in view.members.values() if m.name not in (me.name, *view.undialable)]
         host = me.address.rpartition(":")[0]
         beside = [m.address for m in others if host and m.address.rpartition(":")[0] == host]
         return [*beside, *(m.address for m in others if m.region == me.region)][: _SUPPLIERS // 2]
@@ -274,7 +275,7 @@ class Follower:
     def _promising(self, address: str) -> bool:
         peers = self._context.peers
         peer = peers.table.get(address)
-        return peer is None or (peers.reachable(peer) and not peer.stance.stalled)
+        return peer is None or (peers.reachable(peer) and not peer.state.stalled)
 
     def _fetch(self, view: View) -> None:
         context, now = self._context, self._context.clock.now

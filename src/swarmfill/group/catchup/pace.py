@@ -50,13 +50,14 @@ class _Trial:
     failed: _Count | None = None
     steps: dict[tuple[str, int], list[tuple[float, int, int]]] = field(default_factory=dict)
     """The first, second and last step that each member announced, with the bytes made by then.
-    They are timed by its own clock, since beats arrive in bursts. The first may be old news."""
+    They are timed by its own clock, since heartbeats arrive in bursts. The first may be old
+    news."""
     bytes_per_s: float = 0.0
 
     def note(self, peer: Peer) -> None:
         seen = self.steps.setdefault((peer.name, peer.incarnation), [])
-        if not seen or peer.stance.step > seen[-1][1]:
-            seen[2:] = [(peer.beat_at, peer.stance.step, peer.stance.made_bytes)]
+        if not seen or peer.state.step > seen[-1][1]:
+            seen[2:] = [(peer.heartbeat_at, peer.state.step, peer.state.made_bytes)]
             if len(seen) == 3 and seen[2][1] - seen[1][1] >= _TRIAL_STEPS:
                 self.bytes_per_s = (seen[2][2] - seen[1][2]) / max(seen[2][0] - seen[1][0], 1e-6)
 
@@ -72,7 +73,7 @@ class Pace:
         self._crowded = False
         self._trial: _Trial | None = None
         self._lagging_since: float | None = None
-        self._beat_at = self._beat_seen_at = 0.0
+        self._heartbeat_at = self._heartbeat_seen_at = 0.0
 
     def finish_pull(self) -> None:
         if not self.pulled:
@@ -84,7 +85,7 @@ class Pace:
         self._announced.clear()
 
     def unheard(self, for_s: float) -> None:
-        """No member's beat has got through. The pull may have filled a slow link's queue."""
+        """No member's heartbeat has got through. The pull may have filled a slow link's queue."""
         if for_s > _DROWNED_S:
             self._crowd(True)
 
@@ -92,14 +93,15 @@ class Pace:
         self, view: View, members: list[Peer], update_bytes: int, fed_bytes: int
     ) -> Shortfall | None:
         """Holds the pull while it crowds out the updates. Something only if that is no help."""
-        now, foremost = self._context.clock.now, max(members, key=lambda peer: peer.stance.step)
-        lag, made_bytes = foremost.stance.step - view.step, foremost.stance.made_bytes
+        now, foremost = self._context.clock.now, max(members, key=lambda peer: peer.state.step)
+        lag, made_bytes = foremost.state.step - view.step, foremost.state.made_bytes
         count = _Count(now, fed_bytes, sum(self.pulled_bytes.values()), made_bytes)
         trial, lacking_bytes = self._trial, made_bytes - view.made_bytes
         self._note_delay(view.step, foremost, count)
         if lag <= CLOSE_STEPS:
             self._trial = self._lagging_since = None
-            self._crowd(now - self._beat_seen_at > _DROWNED_S)  # Then it only seems to be close.
+            # Then it only seems to be close.
+            self._crowd(now - self._heartbeat_seen_at > _DROWNED_S)
             return None
         self._lagging_since = self._lagging_since or now
         if trial and trial.failed:
@@ -107,7 +109,7 @@ class Pace:
         elif self.behind_s > _CROWDED_S or lacking_bytes > self._context.log.cap_bytes // 2:
             self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
         else:
-            self.unheard(now - self._beat_seen_at)
+            self.unheard(now - self._heartbeat_seen_at)
         if trial is None:
             self._trial = _Trial(count) if now - self._lagging_since > _WARM_UP_S else None
             return None
@@ -132,10 +134,10 @@ class Pace:
 
     def _note_delay(self, step: int, foremost: Peer, count: _Count) -> None:
         now, announced = self._context.clock.now, self._announced
-        if foremost.beat_at != self._beat_at:
-            self._beat_at, self._beat_seen_at = foremost.beat_at, now
-        if not announced or foremost.stance.step > announced[-1][0]:
-            announced.append((foremost.stance.step, count))
+        if foremost.heartbeat_at != self._heartbeat_at:
+            self._heartbeat_at, self._heartbeat_seen_at = foremost.heartbeat_at, now
+        if not announced or foremost.state.step > announced[-1][0]:
+            announced.append((foremost.state.step, count))
         while announced and announced[0][0] <= step:
             announced.popleft()
         self.behind_s = now - announced[0][1].at if announced else 0.0

@@ -1,4 +1,4 @@
-"""Sends decided records to whoever asks, never more than a small window ahead of its beats."""
+"""Sends decided records to whoever asks, never more than a small window ahead of its heartbeats."""
 
 from __future__ import annotations
 
@@ -14,7 +14,7 @@ from swarmfill.group.tree import FAN_OUT
 _WINDOW_BYTES = 4 << 20
 _WINDOW_RECORDS = 512
 _WINDOW_S = 0.5
-"""Beats queue behind the records, and tell the learner how far behind it is."""
+"""Heartbeats queue behind the records, and tell the learner how far behind it is."""
 _LEAST_RECORDS = 2
 _FIRST_BYTES = 64 << 10
 """A backlog goes out in slow start, since its first record has no age to hold the rest back by."""
@@ -33,7 +33,7 @@ def feed_all(context: Context, peers: Sequence[Peer], proposal: Proposal | None)
         size
         for peer in peers
         for index, size, at in peer.unacknowledged
-        if size > 0 and index > peer.stance.index and context.clock.now - at < _TURN_S
+        if size > 0 and index > peer.state.index and context.clock.now - at < _TURN_S
     ]
     for peer in peers:
         waits = crowded and not context.is_member(peer)
@@ -44,22 +44,22 @@ def feed_all(context: Context, peers: Sequence[Peer], proposal: Proposal | None)
 
 def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
     """`queued` has the size of each update that is on its way to any learner."""
-    log, stance, now = context.log, peer.stance, context.clock.now
+    log, state, now = context.log, peer.state, context.clock.now
     pending = peer.unacknowledged
-    earned_bytes, known = 0, max(stance.index, stance.listed)
+    earned_bytes, known = 0, max(state.index, state.listed)
     while pending and pending[0][0] <= known:
         earned_bytes += 2 * max(0, pending.popleft()[1])
     if pending and peer.echo >= pending[0][2]:
         pending.clear()  # It was lost.
     if not pending and (
-        stance.step < log.base.step if stance.index < 0 else stance.index < log.base.index
+        state.step < log.base.step if state.index < 0 else state.index < log.base.index
     ):
-        if peer.due(TooOld, stance.index, now):
+        if peer.due(TooOld, state.index, now):
             votes = context.is_member(peer) and peer.name in log.view.voters
-            context.send(peer, TooOld(stance.index, stance.step, log.view if votes else None))
+            context.send(peer, TooOld(state.index, state.step, log.view if votes else None))
         return
-    if not pending and stance.index < 0:
-        view = log.view if stance.step == LATEST else log.view_at(stance.step)
+    if not pending and state.index < 0:
+        view = log.view if state.step == LATEST else log.view_at(state.step)
         if view is None:
             return  # A pin may be of a step that has yet to be decided here.
         context.send(peer, Start(view))
@@ -67,15 +67,16 @@ def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
     pending_bytes = sum(size for _, size, _ in pending)
     backlog_bytes = max(_FIRST_BYTES, pending_bytes + earned_bytes)
     # Once a record has gone without its update, a whole one could not be applied as it arrives.
-    listing = stance.listed > stance.index or any(size == _LISTED for _, size, _ in pending)
+    listing = state.listed > state.index or any(size == _LISTED for _, size, _ in pending)
     while entry := log.after(pending[-1][0] if pending else known):
-        if entry.view.head == peer.previewed:  # It holds the update, and the beat tells the rest.
+        # It holds the update, and the heartbeat tells the rest.
+        if entry.view.head == peer.previewed:
             peer.previewed = b""
             pending.append((entry.record.index, len(entry.payload), now))
             continue
-        listing = listing or len(entry.payload) > stance.whole_bytes
+        listing = listing or len(entry.payload) > state.whole_bytes
         if listing:
-            if len(pending) >= MAX_LISTED or 0 <= stance.index < entry.record.index - MAX_LISTED:
+            if len(pending) >= MAX_LISTED or 0 <= state.index < entry.record.index - MAX_LISTED:
                 return
             context.send(peer, Listed(entry.record, len(entry.payload)))
             pending.append((entry.record.index, _LISTED, now))
@@ -98,12 +99,10 @@ def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
 
 def _preview(context: Context, peer: Peer, proposal: Proposal) -> None:
     """Sends a learner that is level the next update while it is voted on, as members get it."""
-    stance, pending = peer.stance, peer.unacknowledged
-    level = (pending[-1][0] if pending else stance.index) == context.view.index
-    unburdened = stance.listed <= stance.index and not any(size for _, size, _ in pending)
-    wanted = (
-        0 < len(proposal.payload) <= stance.whole_bytes and peer.name not in context.view.ranked
-    )
+    state, pending = peer.state, peer.unacknowledged
+    level = (pending[-1][0] if pending else state.index) == context.view.index
+    unburdened = state.listed <= state.index and not any(size for _, size, _ in pending)
+    wanted = 0 < len(proposal.payload) <= state.whole_bytes and peer.name not in context.view.ranked
     if level and unburdened and wanted and peer.previewed != proposal.view.head:
         peer.previewed = proposal.view.head
         context.send(peer, Offer(proposal.ballot, proposal.record), proposal.payload)
@@ -113,5 +112,5 @@ def welcome(context: Context, entry: Entry) -> None:
     """Whoever hears a joiner tells it that it is in, since its source may be the last to know."""
     for member in entry.record.admitted if not entry.payload else ():
         peer = context.peers.table.get(member.address)
-        if peer and context.peers.confirms(member) and not peer.stance.feed:
+        if peer and context.peers.confirms(member) and not peer.state.feed:
             context.send(peer, Decided(entry.record))

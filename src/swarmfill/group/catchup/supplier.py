@@ -12,7 +12,8 @@ from swarmfill.group.messages import Slice
 
 _WINDOW_S = 0.25
 """Orders cover this much beyond two round trips. A link is shared by the bytes in flight, so with
-less the state's streams would take it all. With more, beats would wait long behind the slices."""
+less the state's streams would take it all. With more, heartbeats would wait long behind the
+slices."""
 _MOST_ORDERS = 128
 _MEMORY_S = 0.3
 _GROWTH = 4
@@ -89,7 +90,8 @@ class Supplier:
         return order
 
     def lost(self) -> list[Order]:
-        """A member answers at once, so these would have come before the beat that it sent since."""
+        """A member answers at once, so these would have come before the heartbeat that it sent
+        since."""
         found = []
         while self.orders and self.peer.echo >= self.orders[0].at:
             found.append(self.orders.popleft())

@@ -14,9 +14,17 @@ from typing import NoReturn
 
 import msgspec
 
-from swarmfill.group.io import parcels
-from swarmfill.group.io.parcels import Assembled, Inbox, Missing, Piece, Sealed, Streams, Widen
-from swarmfill.group.io.sounding import Ping, Pong, Sounder
+from swarmfill.group.io import large_payloads
+from swarmfill.group.io.large_payloads import (
+    Assembled,
+    Inbox,
+    Missing,
+    Piece,
+    Sealed,
+    Streams,
+    Widen,
+)
+from swarmfill.group.io.pinging import Ping, Pinger, Pong
 from swarmfill.group.log.records import Payload
 from swarmfill.group.messages import Envelope, Message
 from swarmfill.net import tcp
@@ -35,7 +43,7 @@ _MOST_STREAMS = 64
 _LOOK_S = 0.001
 _GROWTH = 3
 _SILENT_S = 0.6
-"""Beats come three times as often."""
+"""Heartbeats come three times as often."""
 _LOST_S, _LOST_TRIPS = 0.5, 4
 """So long a payload waits for streams that bring nothing. A wrong guess costs only their warmth."""
 _PAD_S = 0.04
@@ -44,7 +52,7 @@ trip and the 40 ms that `tcp.tune` asks for."""
 _PADDED_S = 3600.0
 """After the last payload. It is longer than a round of DiLoCo."""
 _FAR_S = 0.01
-_BEATS_BYTES = 8 << 10
+_HEARTBEATS_BYTES = 8 << 10
 _REFRESH_S, _REFRESHED_BYTES = 1.0, 320 << 10
 """A larger payload would overflow a slow link's queue in each new start."""
 _CPU_BYTES_PER_S = 500e6
@@ -53,7 +61,7 @@ _UNREAD_PAYLOADS = 8
 
 
 class Pulse(Message, frozen=True):
-    """Stands in for the beats of a worker that is busy with a large update."""
+    """Stands in for the heartbeats of a worker that is busy with a large update."""
 
 
 _Main = Envelope | Widen | Sealed | Piece | Assembled | Missing | Ping | Pong | Pulse
@@ -76,13 +84,13 @@ class Connection:
         self._inbox = Inbox()
         self._aborted = self._looking = False
         self._streamed_bytes, self._streamed_at = 0, now
-        self._sounder = Sounder()
+        self._pinger = Pinger()
         self._bbr, self._least_rtt_s = link.has_bbr, math.inf
         self._padded_until: float | None = None
 
     @property
     def silent(self) -> bool:
-        """A link that is only crowded has timeouts too, but its peer's beats still come."""
+        """A link that is only crowded has timeouts too, but its peer's heartbeats still come."""
         return time.monotonic() - self.link.last_heard > _SILENT_S
 
     @property
@@ -105,7 +113,7 @@ class Connection:
             return
         self._largest_bytes = max(self._largest_bytes, size := len(payload))
         unread = self.link.unsent_bytes > self._most_unsent_bytes
-        if unread or len(self._unconfirmed) >= parcels.MAX_UNFINISHED:
+        if unread or len(self._unconfirmed) >= large_payloads.MAX_UNFINISHED:
             self.abort()
         elif size > _SMALL_BYTES and not self._fits_main(size):
             self._spread(envelope, memoryview(payload))
@@ -126,9 +134,9 @@ class Connection:
     def sound(self) -> float:
         """The queue on the way to the peer, by the pings of the last calls."""
         now = time.monotonic()
-        if self._sounder.ask(now, self.link.backlog_bytes > _BEATS_BYTES):
+        if self._pinger.ask(now, self.link.backlog_bytes > _HEARTBEATS_BYTES):
             self.link.send(Ping())
-        return self._sounder.queue_s(now)
+        return self._pinger.queue_s(now)
 
     def chase(self, now: float) -> None:
         """Asks again for what the streams owe, if they bring nothing while the main one works.
@@ -171,7 +179,7 @@ class Connection:
             case Missing():
                 self._send_again(message)
             case Pong():
-                self._sounder.answered(message, time.monotonic())
+                self._pinger.answered(message, time.monotonic())
             case Ping():
                 self._answer(Pong(time.monotonic()))
         self._deliver_whole()
@@ -200,7 +208,7 @@ class Connection:
             if idle:
                 asyncio.get_running_loop().call_later(_PAD_S, self._pad)
         due_bytes = size + sum(len(payload) for payload, _ in self._unconfirmed.values())
-        due_bytes += max(0, self.link.backlog_bytes - _BEATS_BYTES)
+        due_bytes += max(0, self.link.backlog_bytes - _HEARTBEATS_BYTES)
         streams = self.streams
         if due_bytes <= (2 * _LOSSY_STREAM_BYTES if lossy else _WHOLE_BYTES):
             return size <= self._warm_bytes or not streams.is_open
@@ -225,7 +233,7 @@ class Connection:
         if streamed:
             self._unconfirmed[streams.serial] = payload, streams.ship(payload)
         else:
-            for piece, data in parcels.pieces(streams.serial, payload, b""):
+            for piece, data in large_payloads.pieces(streams.serial, payload, b""):
                 self.link.send(piece, data)
 
     def _answer(self, message: Pong | Assembled | Missing) -> None:
@@ -239,7 +247,7 @@ class Connection:
             payload, key = sent
             self._largest_bytes = max(self._largest_bytes, self.link.unsent_bytes + len(payload))
             self.streams.give_up(key)
-            for piece, data in parcels.pieces(missing.serial, payload, missing.arrived):
+            for piece, data in large_payloads.pieces(missing.serial, payload, missing.arrived):
                 self.link.send(piece, data)
 
     def _refresh(self) -> None:

@@ -18,7 +18,7 @@ from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.group.io import detours, dialing
 from swarmfill.group.io.connection import Connection
 from swarmfill.group.io.early import Early, holding
-from swarmfill.group.io.parcels import Streams
+from swarmfill.group.io.large_payloads import Streams
 from swarmfill.group.log.records import Digest, Payload, Text
 from swarmfill.group.messages import Aside, Envelope, Message
 from swarmfill.group.node.status import Traffic
@@ -39,7 +39,7 @@ _SPARE_S = 3.0
 """So long the native streams wait for another connection to their peer."""
 _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
 _BULK_BYTES = 4 << 10
-"""Beats bring less than this between two surveys."""
+"""Heartbeats bring less than this between two surveys."""
 _REMEMBERED_REFUSALS = 1000
 
 

@@ -208,7 +208,7 @@ class GroupService:
         """A learner takes its updates from here in slices, which hold their own beside blocks."""
         if self._turns.busy:  # Updates that are so large never go whole.
             return bool(self._status.learners)
-        return any(not peer.stance.whole_bytes for peer in self._node.context.learners())
+        return any(not peer.state.whole_bytes for peer in self._node.context.learners())
 
     def status(self) -> GroupStatus:
         return self._status if self._turns.busy else self._describe()

@@ -85,7 +85,7 @@ class Job:
         return {name for name in names if name in self.exchange.peers and name}
 
     def own_streams(self, receiver: Member, needed_rate: float) -> int:
-        """How many it dials to send on. One that owns nothing does so, since it may be hidden,
+        """How many it dials to send on. One that owns nothing does so, since it may be undialable,
         which nobody yet knows of a newcomer."""
         exchange = self.exchange
         if exchange.me.name in exchange.owners:

@@ -20,7 +20,7 @@ T = TypeVar("T")
 _BRIEF_S = 0.02
 """The loop waits so long for a call, since most of those that might be lengthy are not."""
 _MAX_WAITING = 1 << 18
-"""Minutes of a large group's beats."""
+"""Minutes of a large group's heartbeats."""
 
 
 class _Turn(NamedTuple):

@@ -65,8 +65,8 @@ class Inquiry:
         silent = [name for name in (*watched, *context.children()) if not context.trusts(name)]
         silent += [name for name in direct if not context.relies_on(name)]
         for peer in context.peers.table.values():
-            if peer.stance.missing and context.is_member(peer) and context.peers.hears(peer):
-                silent += [name for name in peer.stance.missing if name in view.members]
+            if peer.state.missing and context.is_member(peer) and context.peers.hears(peer):
+                silent += [name for name in peer.state.missing if name in view.members]
         lost = [*(name for name in self._opened if name in view.members), *silent]
         for rank in bits.ranks(collection.closed & context.active & ~collection.covered):
             lost.append(name := view.slots[rank])
@@ -139,8 +139,8 @@ class Inquiry:
         context = self._context
         if not self._opened or context.clock.now - max(self._opened.values()) < _MEDIATE_S:
             return None
-        stances = ((name, context.peer(name).stance) for name in self.witnesses)
-        return next((name for name, stance in stances if not stance.failed), None)
+        peer_states = ((name, context.peer(name).state) for name in self.witnesses)
+        return next((name for name, state in peer_states if not state.failed), None)
 
     def _not_awaited(self, silent: list[str]) -> list[str]:
         """Nobody is waited for twice, in a second step or by a second leader."""
@@ -169,7 +169,7 @@ class Inquiry:
 
     def _corroborated(self, name: str) -> bool:
         """With no witness, every other member is a suspect, and the vote decides who goes on."""
-        return all(name in self._context.peer(each).stance.failed for each in self.witnesses)
+        return all(name in self._context.peer(each).state.failed for each in self.witnesses)
 
     def _unanswered(self, wait_s: float) -> list[str]:
         context = self._context

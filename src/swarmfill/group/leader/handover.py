@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from swarmfill.group import bits
 from swarmfill.group.context import Context
 from swarmfill.group.events import MAX_NAMED, Handover, Stage
-from swarmfill.group.leader.jury import Ruling
+from swarmfill.group.leader.selecting import Selection
 
 _MINORITY_WAITS = 10
 """Under half of the members wait so many times as long for the rest."""
@@ -23,7 +23,7 @@ class Closing:
         if self._context.view.stage < handover.stage < Stage.ENDED:
             self._asked = handover
 
-    def next_stage(self, ruling: Ruling | None, contributors: int) -> Handover | None:
+    def next_stage(self, selection: Selection | None, contributors: int) -> Handover | None:
         """What the next record must say, if the handover can move on."""
         view, now = self._context.view, self._context.clock.now
         asked = self._asked if self._asked and self._asked.stage > view.stage else None
@@ -33,25 +33,27 @@ class Closing:
             self._draining_since = self._draining_since or now
             if asked or now - self._draining_since > handover.drain_s:
                 return replace(handover, stage=Stage.DRAINED)
-        elif handover.stage is Stage.DRAINED and ruling:
-            return self._ending(handover, ruling, contributors)
+        elif handover.stage is Stage.DRAINED and selection:
+            return self._ending(handover, selection, contributors)
         return None
 
-    def _ending(self, handover: Handover, ruling: Ruling, contributors: int) -> Handover | None:
+    def _ending(
+        self, handover: Handover, selection: Selection, contributors: int
+    ) -> Handover | None:
         """An audit that leaves any doubt is dealt with by an ordinary step first."""
-        view, verdict = self._context.view, ruling.verdict
-        sound = (view.slots[rank] for rank in bits.ranks(contributors & ~ruling.outvoted))
+        view, audit_result = self._context.view, selection.audit_result
+        sound = (view.slots[rank] for rank in bits.ranks(contributors & ~selection.outvoted))
         holders = dict.fromkeys(name for name in sound if name in view.ranked)
-        if not (verdict and verdict.root and holders) or verdict.against:
+        if not (audit_result and audit_result.root and holders) or audit_result.against:
             return None
         wanted = (name for name in handover.founders if name in holders)
-        founder = min((*wanted, *holders), key=view.hidden.__contains__)
+        founder = min((*wanted, *holders), key=view.undialable.__contains__)
         known = dict.fromkeys((founder, *view.voters, *view.witnesses()))
         return replace(
             handover,
             stage=Stage.ENDED,
             founders=(founder,),
-            root=verdict.root,
+            root=audit_result.root,
             size=len(view.ranked),
             addresses=tuple(view.members[name].address for name in known)[:MAX_NAMED],
         )

@@ -12,26 +12,26 @@ from msgspec.structs import replace
 from swarmfill.group import bits
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context, Proposal
-from swarmfill.group.events import MAX_NAMED, Dissent, Handover, Stage, Verdict
-from swarmfill.group.leader import jury, voters
+from swarmfill.group.events import MAX_NAMED, AuditResult, Dissent, Handover, Stage
+from swarmfill.group.leader import selecting, voters
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.handover import Closing, Founding
-from swarmfill.group.leader.hearing import Hearing
-from swarmfill.group.leader.heir import Bench, Seating
-from swarmfill.group.leader.patrol import Patrol, Plan
+from swarmfill.group.leader.proven_members import ProvenMembers, ProvenSet
 from swarmfill.group.leader.roll_call import RollCall
+from swarmfill.group.leader.root_collector import RootCollector
+from swarmfill.group.leader.scrub import Plan, ScrubPlanner
 from swarmfill.group.leader.slow_links import SlowLinks
-from swarmfill.group.leader.steward import Steward
+from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.group.log.records import SEASONING_STEPS, Member, Payload, Record, Update, digest
 from swarmfill.group.members.link_quality import Schedule, Survey
 from swarmfill.group.members.reachability import Reports
-from swarmfill.group.messages import Ballot, Petition, Wish
+from swarmfill.group.messages import Ballot, MembershipRequest, RequestKind
 
 log = logging.getLogger(__name__)
 
 MAX_MEMBERS = 4096
-_PETITION_S = 1.5
-"""A petition that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
+_REQUEST_S = 1.5
+"""A request that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
 _RIDE_S = 0.6
 """How long a change that is not urgent waits for a step to carry it."""
 _REGAINED_S = 0.5
@@ -39,17 +39,18 @@ _REGAINED_S = 0.5
 _REVIEW_S = 0.25
 """How often the seats are looked at while nothing else calls for a record."""
 _SLOW_STEP_S = 1.0
-_HUNG_JUROR_S = 30.0
-"""How long a juror that hangs is waited for, when the run would pass to others without it."""
-_HUNG_JUROR_STEPS = 5
+_HUNG_PROVEN_MEMBER_S = 30.0
+"""How long a proven member that hangs is waited for, when the run would pass to others without
+it."""
+_HUNG_PROVEN_MEMBER_STEPS = 5
 _IMPOSSIBLE_SUM = (
     "Step %d is taken with no gradient, since their sum has a value that they cannot have given. "
     "A bit has flipped in some member's memory, or a gradient was changed during `commit`."
 )
 
 
-class _Request(NamedTuple):
-    petition: Petition
+class _Pending(NamedTuple):
+    request: MembershipRequest
     first_at: float
     last_at: float
 
@@ -65,7 +66,7 @@ class _Roles(NamedTuple):
     """Those that keep their ranks."""
     ranked: tuple[str, ...]
     """Those that get one."""
-    bench: Bench
+    proven_set: ProvenSet
 
 
 class Leader:
@@ -78,36 +79,36 @@ class Leader:
         self._reviewed_at = context.clock.now
         self._new_voters = False
         """Some have been seated since the last step."""
-        self._hearing = Hearing(context)
-        self._seating = Seating(context, self._hearing)
+        self._root_collector = RootCollector(context)
+        self._proven_members = ProvenMembers(context, self._root_collector)
         self._slow_links = SlowLinks(context, self.inquiry)
-        self._steward = Steward(context, self._slow_links)
-        self._requests: dict[str, _Request] = {}
+        self._sum_coordinator = SumCoordinator(context, self._slow_links)
+        self._requests: dict[str, _Pending] = {}
         self._dissents: dict[str, Dissent] = {}
         """Those that have yet to be logged, by name."""
         self._closing, self._founding = Closing(context), Founding(context)
-        self._patrol = Patrol(context)
+        self._scrub_planner = ScrubPlanner(context)
         self._quorate_since: float | None = -math.inf
-        self._ruled: tuple[object, jury.Ruling | jury.Undecided] | None = None
-        """The facts that the jury last had, and what it made of them."""
-        self._jury_needed = False
+        self._ruled: tuple[object, selecting.Selection | selecting.Undecided] | None = None
+        """The inputs of the last selection, and its result."""
+        self._proven_needed = False
         self._decidable_at = context.clock.now
-        """When a step last waited for no juror's word."""
+        """When a step last waited for no proven member's word."""
         self.undecided = ""
         """Why the step waits, although everybody who is awaited has answered."""
 
-    def petition(self, petition: Petition) -> None:
-        name, now = petition.member.name, self._context.clock.now
+    def request(self, request: MembershipRequest) -> None:
+        name, now = request.member.name, self._context.clock.now
         earlier = self._requests.get(name)
-        if not self._open(petition) or (not earlier and len(self._requests) >= MAX_MEMBERS):
+        if not self._open(request) or (not earlier and len(self._requests) >= MAX_MEMBERS):
             return
-        if earlier and earlier.petition.member == petition.member:
-            if earlier.petition.wish > petition.wish:
+        if earlier and earlier.request.member == request.member:
+            if earlier.request.kind > request.kind:
                 return
-            if earlier.petition.wish == petition.wish:
-                self._requests[name] = _Request(petition, earlier.first_at, now)
+            if earlier.request.kind == request.kind:
+                self._requests[name] = _Pending(request, earlier.first_at, now)
                 return
-        self._requests[name] = _Request(petition, now, now)
+        self._requests[name] = _Pending(request, now, now)
 
     def move(self, entry: Dissent | Handover) -> None:
         if isinstance(entry, Dissent):
@@ -121,26 +122,32 @@ class Leader:
         if context.just_woken():
             return None
         self._requests = {
-            name: request
-            for name, request in self._requests.items()
-            if now - request.last_at < _PETITION_S and self._open(request.petition)
+            name: pending
+            for name, pending in self._requests.items()
+            if now - pending.last_at < _REQUEST_S and self._open(pending.request)
         }
         audit = self._calls_audit(round)
-        ruling = None if audit or view.stage is Stage.ENDED else self._rule(round)
-        if handover := self._closing.next_stage(ruling, round.collection.contributors):
-            ruling = None
+        selection = None if audit or view.stage is Stage.ENDED else self._rule(round)
+        if handover := self._closing.next_stage(selection, round.collection.contributors):
+            selection = None
         self._decidable_at = self._decidable_at if self.undecided else now
-        if not (ruling or self._complete(round)):
-            self._steward.foresee(round, self.inquiry.given_up, ballot)
-        lift = round.better_lift(ruling.kind) if ruling else None
-        is_ruled = ruling is not None
-        ruling = self._once_summed(round, ruling, ballot) if ruling and lift is None else None
-        stepping = ruling is not None
-        urgent = view.proposer != context.me.name or audit or self._seating.outdated(round)
-        hidden = self.reports.hidden()
-        verdict = ruling.verdict if ruling else self._early_verdict(round)
-        urgent |= hidden != view.hidden or lift is not None or (bool(verdict) and not stepping)
-        links = self._next_slow_links(round, ruling, is_ruled)
+        if not (selection or self._complete(round)):
+            self._sum_coordinator.foresee(round, self.inquiry.given_up, ballot)
+        lift = round.better_lift(selection.kind) if selection else None
+        is_ruled = selection is not None
+        selection = (
+            self._once_summed(round, selection, ballot) if selection and lift is None else None
+        )
+        stepping = selection is not None
+        urgent = view.proposer != context.me.name or audit or self._proven_members.outdated(round)
+        undialable = self.reports.undialable()
+        audit_result = selection.audit_result if selection else self._early_audit_result(round)
+        urgent |= (
+            undialable != view.undialable
+            or lift is not None
+            or (bool(audit_result) and not stepping)
+        )
+        links = self._next_slow_links(round, selection, is_ruled)
         self._dissents = {
             n: each for n, each in self._dissents.items() if each not in view.dissents
         }
@@ -156,16 +163,16 @@ class Leader:
         if not (stepping or urgent or evicted or self._requests or review):
             return None
 
-        roles = self._roles(round, ruling, self._removals(evicted, stepping, round))
-        leaving = self._wishing(Wish.LEAVE)
+        roles = self._roles(round, selection, self._removals(evicted, stepping, round))
+        leaving = self._requesting(RequestKind.LEAVE)
         if not (stepping or urgent or roles.gone or roles.ranked or review or leaving):
             return None
         self._reviewed_at = now
         slow = self._survey.slow() if stepping else view.slow
-        next_voters, proposer = self._seats(roles, slow, hidden, stepping, links)
+        next_voters, proposer = self._seats(roles, slow, undialable, stepping, links)
         if not self._may_seat(next_voters, roles):
             # The voters stay as they are meanwhile, and nothing else waits for the roll call.
-            roles = self._roles(round, ruling, roles.removed, keeping=view.voters)
+            roles = self._roles(round, selection, roles.removed, keeping=view.voters)
             next_voters, proposer = view.voters, context.me.name
         reseated = {*next_voters} != {*view.voters} or proposer != view.proposer
         if not (stepping or urgent or roles.gone or roles.ranked or (reseated and not leaving)):
@@ -174,12 +181,12 @@ class Leader:
         removed, admitted, gone, members, staying, ranked, (unproven, acting, stateless) = roles
         update: Update | None = None
         payload: Payload = b""
-        if ruling:
-            plan = self._plan(round, ruling, {*unproven} - gone, ranked)
+        if selection:
+            plan = self._plan(round, selection, {*unproven} - gone, ranked)
             ranked = plan.ranked if staying else ranked
-            update, payload = self._reduce(round, ruling, plan)
+            update, payload = self._reduce(round, selection, plan)
         slow = tuple(name for name in slow if name in staying)
-        hidden = tuple(name for name in hidden if name not in gone)
+        undialable = tuple(name for name in undialable if name not in gone)
         if links:  # One that stands aside is still named, for as long as it is an outcast.
             away = {*evicted, *(each.name for each in view.outcasts)} - members.keys()
             links = {n: links[n] and n in staying for n in links if n in staying or n in away}
@@ -202,14 +209,16 @@ class Leader:
             ranked=ranked,
             slow=slow,
             survey=survey and len(next_voters) > 1,
-            verdict=self._with_incarnations(verdict) if verdict and verdict.against else verdict,
+            audit_result=self._with_incarnations(audit_result)
+            if audit_result and audit_result.against
+            else audit_result,
             unproven=unproven,
             joining=self._joining(members) if stepping else (),
             acting=acting,
             stateless=stateless,
             audit=audit,
             lift=lift,
-            hidden=hidden,
+            undialable=undialable,
             farewells=self._farewells(removed),
             slow_links=None if links == view.slow_links else links,
             dissents=tuple(self._dissents.values())[:MAX_NAMED],
@@ -218,7 +227,7 @@ class Leader:
         self._dissents = {}  # If the record is not chosen, they are sent again.
         return record, payload
 
-    def _with_incarnations(self, verdict: Verdict) -> Verdict:
+    def _with_incarnations(self, audit_result: AuditResult) -> AuditResult:
         context, view = self._context, self._context.view
         heard = filter(context.peers.hears, context.peers.table.values())
         known = {peer.name: peer.incarnation for peer in heard}
@@ -226,30 +235,38 @@ class Leader:
             each.name: each.incarnation
             for each in (context.me, *map(view.members.__getitem__, view.ranked))
         }
-        return replace(verdict, incarnations={n: known[n] for n in verdict.against if n in known})
+        return replace(
+            audit_result, incarnations={n: known[n] for n in audit_result.against if n in known}
+        )
 
     def _next_slow_links(
-        self, round: Round, ruling: jury.Ruling | None, is_ruled: bool
+        self, round: Round, selection: selecting.Selection | None, is_ruled: bool
     ) -> dict[str, bool]:
-        late = self._steward.late(round)
-        if ruling is None:
+        late = self._sum_coordinator.late(round)
+        if selection is None:
             return self._slow_links.between_steps(round, late, is_ruled, bool(self.undecided))
         size_bytes = 0
-        if ruling.used:
-            size_bytes = ruling.length or sum(round.collection.total().total(ruling.kind).sizes)
+        if selection.used:
+            size_bytes = selection.length or sum(
+                round.collection.total().total(selection.kind).sizes
+            )
         return self._slow_links.after_step(round, size_bytes, late)
 
     def admission_after(self, proposal: Proposal) -> Record | None:
         """One that admits newcomers and changes nothing else. None follows another of its kind,
         or a stream of joiners would keep the steps waiting."""
         after, before, now = proposal.view, proposal.record, self._context.clock.now
-        if not after.started or len(after.jurors) < 2 or (before.admitted and not before.update):
+        if (
+            not after.started
+            or len(after.proven_members) < 2
+            or (before.admitted and not before.update)
+        ):
             return None
         fresh = {
-            name: petition.member
-            for name, (petition, _, last_at) in self._requests.items()
+            name: request.member
+            for name, (request, _, last_at) in self._requests.items()
             if name not in after.members and name not in self._context.view.members
-            if now - last_at < _PETITION_S and self._open(petition)
+            if now - last_at < _REQUEST_S and self._open(request)
         }
         if not 0 < len(fresh) <= MAX_MEMBERS - len(after.members):
             return None
@@ -261,11 +278,12 @@ class Leader:
             admitted=tuple(fresh.values()),
             slow=after.slow,
             unproven=(*after.unproven, *fresh),
-            hidden=after.hidden,
+            undialable=after.undialable,
         )
 
     def _joining(self, members: dict[str, Member]) -> tuple[str, ...]:
-        """From a learner's first beat to its first step. A standby that keeps up is not joining."""
+        """From a learner's first heartbeat to its first step. A standby that keeps up is not
+        joining."""
         context, view = self._context, self._context.view
         pulling = (peer.name for peer in context.learners() if not peer.gossip.ready)
         first_step = view.step + SEASONING_STEPS
@@ -273,32 +291,34 @@ class Leader:
         standbys = {*view.standbys}
         return tuple(name for name in dict.fromkeys((*fresh, *pulling)) if name not in standbys)
 
-    def _open(self, petition: Petition) -> bool:
+    def _open(self, request: MembershipRequest) -> bool:
         """Whether it could be granted now."""
-        view, member = self._context.view, petition.member
+        view, member = self._context.view, request.member
         holder = view.members.get(member.name)
-        if petition.wish == Wish.ADMIT:
-            if self._context.far_behind(petition.index) or self._undone(petition):
+        if request.kind == RequestKind.ADMIT:
+            if self._context.far_behind(request.index) or self._undone(request):
                 return False
-            return holder is None or (holder != member and holder.incarnation == petition.replaces)
-        return holder == member and not (petition.wish == Wish.RANK and member.name in view.ranked)
+            return holder is None or (holder != member and holder.incarnation == request.replaces)
+        return holder == member and not (
+            request.kind == RequestKind.RANK and member.name in view.ranked
+        )
 
-    def _undone(self, petition: Petition) -> bool:
+    def _undone(self, request: MembershipRequest) -> bool:
         """A late copy must not bring back a worker that has since been admitted and removed."""
-        index = petition.index
+        index = request.index
         while entry := self._context.log.after(index):
-            if petition.member in entry.record.admitted:
+            if request.member in entry.record.admitted:
                 return True
             index += 1
         return False
 
     def _farewells(self, removed: tuple[str, ...]) -> dict[str, int]:
-        leavers = (name for name in self._wishing(Wish.LEAVE) if name in removed)
-        said = {name: self._requests[name].petition.farewell for name in leavers}
+        leavers = (name for name in self._requesting(RequestKind.LEAVE) if name in removed)
+        said = {name: self._requests[name].request.farewell for name in leavers}
         return {name: parting for name, parting in said.items() if parting is not None}
 
-    def _wishing(self, wish: Wish) -> list[str]:
-        return [name for name, request in self._requests.items() if request.petition.wish == wish]
+    def _requesting(self, kind: RequestKind) -> list[str]:
+        return [name for name, pending in self._requests.items() if pending.request.kind == kind]
 
     def _mask(self, names: Collection[str]) -> int:
         context = self._context
@@ -313,59 +333,76 @@ class Leader:
         view, collection = self._context.view, round.collection
         if view.stage >= Stage.DRAINED:
             return not view.audited
-        return self._complete(round) and jury.needs_audit(
+        return self._complete(round) and selecting.needs_audit(
             view, collection.total(), collection.remarks
         )
 
-    def _early_verdict(self, round: Round) -> Verdict | None:
+    def _early_audit_result(self, round: Round) -> AuditResult | None:
         """A slow step's roots are logged before it ends, so that no join has to wait for that."""
         view = self._context.view
         if view.logged_root or not view.roots.parts or round.collection.contributors:
             return None
         if round.age_s < _SLOW_STEP_S:
             return None
-        return jury.early_verdict(view, self._hearing.claims(ranked=True))
+        return selecting.early_audit_result(view, self._root_collector.claims(ranked=True))
 
-    def _rule(self, round: Round) -> jury.Ruling | None:
+    def _rule(self, round: Round) -> selecting.Selection | None:
         """What the step is made of, once that can be said."""
         context, collection, self.undecided = self._context, round.collection, ""
-        view, hearing = context.view, self._hearing
+        view, hearing = context.view, self._root_collector
         if not self._complete(round):
             # A rank comes only with a step, so it takes an empty one to let newcomers train.
-            return jury.Ruling(view.length) if self._keeps_newcomers_waiting(round) else None
+            return (
+                selecting.Selection(view.length) if self._keeps_newcomers_waiting(round) else None
+            )
         total = collection.total()
         # Nobody is waited for in a second step.
-        excused = {*self._wishing(Wish.LEAVE), *context.absentees, *view.resting}
+        excused = {*self._requesting(RequestKind.LEAVE), *context.absentees, *view.resting}
         skipped = collection.covered & ~self._mask(excused)
         # It is asked for at every poll while the stripes move, and weighs every member's claim.
-        facts = view, context.jury, total, dict(collection.remarks), hearing.claims(), skipped
+        facts = (
+            view,
+            context.proven_ranks,
+            total,
+            dict(collection.remarks),
+            hearing.claims(),
+            skipped,
+        )
         if not self._ruled or self._ruled[0] != facts:
-            self._ruled = facts, jury.rule(*facts)
-        ruling = self._ruled[1]
-        if isinstance(ruling, jury.Undecided):
-            names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
-            self._wait_for(names, ruling.question, ruling.contested)
-        elif (ruling.tied or ruling.damaged) and (names := self._unheard(round)):
+            self._ruled = facts, selecting.select(*facts)
+        selection = self._ruled[1]
+        if isinstance(selection, selecting.Undecided):
+            names = [view.slots[rank] for rank in bits.ranks(selection.awaited)]
+            self._wait_for(names, selection.question, selection.contested)
+        elif (selection.tied or selection.damaged) and (names := self._unheard(round)):
             self._wait_for(names, "whose state is right", contested=True)
-        elif self._in_doubt(ruling) and (names := hearing.awaited(total.hash_s)):
+        elif self._in_doubt(selection) and (names := hearing.awaited(total.hash_s)):
             self._wait_for(names, "whose state is right", contested=False)
-        elif not ((ruling.doubtful and hearing.opening) or (ruling.unseconded and hearing.hasty())):
-            return ruling
+        elif not (
+            (selection.doubtful and hearing.opening) or (selection.unseconded and hearing.hasty())
+        ):
+            return selection
         return None
 
-    def _once_summed(self, round: Round, ruling: jury.Ruling, ballot: Ballot) -> jury.Ruling | None:
-        """The ruling less those whose values were lost, once everybody holds the update."""
+    def _once_summed(
+        self, round: Round, selection: selecting.Selection, ballot: Ballot
+    ) -> selecting.Selection | None:
+        """The selection less those whose values were lost, once everybody holds the update."""
         view, given_up = self._context.view, self.inquiry.given_up
-        used: int | None = ruling.used
-        if used and ruling.length and view.is_striped(ruling.length):
-            used = self._steward.collect(round, used, ruling.length, given_up, ballot)
-        if used and ruling.kind and not round.is_possible(ruling.kind):
+        used: int | None = selection.used
+        if used and selection.length and view.is_striped(selection.length):
+            used = self._sum_coordinator.collect(round, used, selection.length, given_up, ballot)
+        if used and selection.kind and not round.is_possible(selection.kind):
             log.error(_IMPOSSIBLE_SUM, view.step + 1)
             used = 0
-        return None if used is None else ruling._replace(used=used, seated=ruling.seated & used)
+        return (
+            None if used is None else selection._replace(used=used, seated=selection.seated & used)
+        )
 
-    def _in_doubt(self, ruling: jury.Ruling) -> bool:
-        return self._context.view.audited and (ruling.doubtful or self._hearing.disputed())
+    def _in_doubt(self, selection: selecting.Selection) -> bool:
+        return self._context.view.audited and (
+            selection.doubtful or self._root_collector.disputed()
+        )
 
     def _keeps_newcomers_waiting(self, round: Round) -> bool:
         """The only trainer with a rank may hang, and no other shows how long a step should take.
@@ -377,8 +414,8 @@ class Leader:
         sound = ranked - context.conduct.dissenters
         if not ranked or len(sound) > 1 or round.collection.contributors:
             return False
-        patience_s = max(_HUNG_JUROR_S, _HUNG_JUROR_STEPS * context.last_step_s)
-        waiting = filter(context.confirms, self._wishing(Wish.RANK))
+        patience_s = max(_HUNG_PROVEN_MEMBER_S, _HUNG_PROVEN_MEMBER_STEPS * context.last_step_s)
+        waiting = filter(context.confirms, self._requesting(RequestKind.RANK))
         return any(self._waited_s(name) > patience_s for name in waiting)
 
     def _waited_s(self, name: str) -> float:
@@ -387,72 +424,84 @@ class Leader:
     def _unheard(self, round: Round) -> list[str]:
         """Those that hold a state and have not offered its root, and so may break a tie."""
         context, offered = self._context, round.collection.contributors
-        # One that repairs a damaged part keeps its state, and so its testimony, meanwhile.
-        stateless = context.conduct.dissenters - self._hearing.damaged()
+        # One that repairs a damaged part keeps its state, and so its root report, meanwhile.
+        stateless = context.conduct.dissenters - self._root_collector.damaged()
         absent = [
             name
             for name in context.view.ranked
             if name not in stateless and not offered & context.topology.mask(name)
         ]
-        return [*absent, *self._hearing.unheard()] or self._hearing.expected()
+        return [*absent, *self._root_collector.unheard()] or self._root_collector.expected()
 
     def _wait_for(self, names: list[str], question: str, contested: bool) -> None:
-        self._jury_needed = contested
+        self._proven_needed = contested
         self.undecided = (
             f"the members that have answered cannot tell {question}. Training goes on when "
             f"another answers or is stopped. Waiting for: {', '.join(names)}"
         )
 
     def _plan(
-        self, round: Round, ruling: jury.Ruling, unproven: Collection[str], asking: Collection[str]
+        self,
+        round: Round,
+        selection: selecting.Selection,
+        unproven: Collection[str],
+        asking: Collection[str],
     ) -> Plan:
-        proven = {name: self._requests[name].petition.proven for name in asking}
+        proven = {name: self._requests[name].request.proven for name in asking}
         total = round.collection.total()
-        return self._patrol.plan(total, ruling, unproven, proven, self._hearing.disputed())
+        return self._scrub_planner.plan(
+            total, selection, unproven, proven, self._root_collector.disputed()
+        )
 
-    def _reduce(self, round: Round, ruling: jury.Ruling, plan: Plan) -> tuple[Update, Payload]:
+    def _reduce(
+        self, round: Round, selection: selecting.Selection, plan: Plan
+    ) -> tuple[Update, Payload]:
         total = round.collection.total()
         # One whose values were lost on the way counts as having given nothing.
-        lost = total.kinds()[ruling.kind] & ~ruling.used if ruling.kind else 0
-        weight, sizes, payload = total.total(ruling.kind if ruling.used else None, lost)
-        striped = ruling.used and self._context.view.is_striped(ruling.length)
+        lost = total.kinds()[selection.kind] & ~selection.used if selection.kind else 0
+        weight, sizes, payload = total.total(selection.kind if selection.used else None, lost)
+        striped = selection.used and self._context.view.is_striped(selection.length)
         summed = round.attempts.headway.summed if striped else None
         payload, hashed = summed or (payload, digest(payload))
-        unlogged = self._context.view.audited and not ruling.verdict
+        unlogged = self._context.view.audited and not selection.audit_result
         update = Update(
-            contributors=bits.pack(ruling.used),
+            contributors=bits.pack(selection.used),
             weight=weight,
             sizes=sizes,
             digest=hashed,
-            length=ruling.length,
+            length=selection.length,
             audit=plan.audit,
-            unused=bits.pack(total.contributors & ~ruling.used & ~lost),
-            rejected=bits.pack(ruling.rejected),
-            nonfinite=bits.pack(ruling.nonfinite),
-            declared=bits.pack(ruling.declared),
+            unused=bits.pack(total.contributors & ~selection.used & ~lost),
+            rejected=bits.pack(selection.rejected),
+            nonfinite=bits.pack(selection.nonfinite),
+            declared=bits.pack(selection.declared),
             notes={rank: note for rank, note in total.notes.items() if not lost >> rank & 1},
             peak=plan.peak,
-            spot_root=plan.spot_root,
-            spot_width=plan.spot_width,
-            root=ruling.kind.root if ruling.kind and unlogged else b"",
-            next_length=jury.next_length(self._context.view, self._context.jury, total),
+            scrub_root=plan.scrub_root,
+            scrub_width=plan.scrub_width,
+            root=selection.kind.root if selection.kind and unlogged else b"",
+            next_length=selecting.next_length(
+                self._context.view, self._context.proven_ranks, total
+            ),
         )
         return update, payload
 
     def _removals(self, evicted: list[str], stepping: bool, round: Round) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""
         context, offered = self._context, round.collection.contributors
-        leavers = self._wishing(Wish.LEAVE)
-        resigning = [name for name in self._wishing(Wish.RESIGN) if self._hangs(name, offered)]
-        if context.clock.now - self._decidable_at <= _HUNG_JUROR_S:
+        leavers = self._requesting(RequestKind.LEAVE)
+        resigning = [
+            name for name in self._requesting(RequestKind.RESIGN) if self._hangs(name, offered)
+        ]
+        if context.clock.now - self._decidable_at <= _HUNG_PROVEN_MEMBER_S:
             kept = self._last_doors(resigning, {*evicted, *leavers})
             resigning = [name for name in resigning if name not in kept]
         going = {*evicted, *leavers, *resigning}
-        jurors = context.view.ranked.keys() - context.view.unproven
-        if (self.undecided and self._jury_needed) or (
-            jurors or context.view.ranked.keys()
+        proven_members = context.view.ranked.keys() - context.view.unproven
+        if (self.undecided and self._proven_needed) or (
+            proven_members or context.view.ranked.keys()
         ) <= going:
-            outwaited = [name for name in resigning if self._waited_s(name) > _HUNG_JUROR_S]
+            outwaited = [name for name in resigning if self._waited_s(name) > _HUNG_PROVEN_MEMBER_S]
             outwaited = outwaited if outwaited and self._has_successor(round, going) else []
             return tuple(dict.fromkeys((*evicted, *leavers, *outwaited)))
 
@@ -462,12 +511,13 @@ class Leader:
         return tuple(dict.fromkeys((*evicted, *filter(may_go, (*leavers, *resigning)))))
 
     def _last_doors(self, resigning: list[str], going: set[str]) -> list[str]:
-        """Hidden members may reach each other only through one that can be dialled, and a dropped
-        worker comes back only through such a juror. Its sidecar serves while its trainer hangs."""
+        """Undialable members may reach each other only through one that can be dialled, and a
+        dropped worker comes back only through such a proven member. Its sidecar serves while its
+        trainer hangs."""
         view = self._context.view
-        if not (resigning and {*view.hidden} - going):
+        if not (resigning and {*view.undialable} - going):
             return []
-        doors = [name for name in view.members if name not in view.hidden and name not in going]
+        doors = [name for name in view.members if name not in view.undialable and name not in going]
         untried = self.reports.untried(view.members.values())
         doors = [name for name in doors if name not in untried] or doors
         doors = [name for name in doors if name not in view.unproven] or doors
@@ -475,7 +525,8 @@ class Leader:
         return doors[:1] if {*doors} <= {*resigning} else []
 
     def _has_successor(self, round: Round, going: set[str]) -> bool:
-        """A member that stays has given a gradient, and is a juror or has the run's length."""
+        """A member that stays has given a gradient, and is a proven member or has the run's
+        length."""
         view = self._context.view
         return any(
             view.length is None or kind.length in (view.length, None) or name not in view.unproven
@@ -485,11 +536,11 @@ class Leader:
         )
 
     def _hangs(self, name: str, offered: int) -> bool:
-        """A trainer that has offered a gradient since its petition is back, and keeps its seat."""
+        """A trainer that has offered a gradient since its request is back, and keeps its seat."""
         context, view = self._context, self._context.view
         if name not in view.ranked:
             return True
-        stepped_since = self._requests[name].petition.index < view.round
+        stepped_since = self._requests[name].request.index < view.round
         back = stepped_since and name not in context.absentees
         return not (back or offered & context.topology.mask(name))
 
@@ -499,17 +550,17 @@ class Leader:
         room = (MAX_MEMBERS if view.started else view.founding_size) - len(view.members)
         room += len(removed)
         admitted = []
-        for name in self._wishing(Wish.ADMIT):
+        for name in self._requesting(RequestKind.ADMIT):
             needs = name not in view.members or name in removed
             if room >= needs:
                 room -= needs
-                admitted.append(self._requests[name].petition.member)
+                admitted.append(self._requests[name].request.member)
         return tuple(admitted)
 
     def _roles(
         self,
         round: Round,
-        ruling: jury.Ruling | None,
+        selection: selecting.Selection | None,
         removed: tuple[str, ...],
         keeping: Collection[str] = (),
     ) -> _Roles:
@@ -525,18 +576,18 @@ class Leader:
         if not view.started:
             full = len(members) >= self._founding.size()
             ranked = tuple(members) if full and not self.reports.awaited(members.values()) else ()
-        elif ruling or not staying:
+        elif selection or not staying:
             early = self.reports.held_back() if staying else set()
-            alive = (name for name in self._wishing(Wish.RANK) if name not in early)
+            alive = (name for name in self._requesting(RequestKind.RANK) if name not in early)
             ranked = tuple(name for name in alive if name not in gone and context.confirms(name))
-        bench = self._seating.bench(round, ruling, members, admitted)
-        return _Roles(removed, admitted, gone, members, staying, ranked, bench)
+        proven_set = self._proven_members.proven_set(round, selection, members, admitted)
+        return _Roles(removed, admitted, gone, members, staying, ranked, proven_set)
 
     def _seats(
         self,
         roles: _Roles,
         slow: tuple[str, ...],
-        hidden: tuple[str, ...],
+        undialable: tuple[str, ...],
         stepping: bool,
         too_slow: Collection[str],
     ) -> tuple[tuple[str, ...], str]:
@@ -544,31 +595,34 @@ class Leader:
         context, view = self._context, self._context.view
         members, gone, me = roles.members, roles.gone, context.me.name
         seasoned = {name for name, step in roles.staying.items() if step <= view.step}
-        # A juror's seat takes a used gradient, and a round of DiLoCo may give none for an hour.
-        seasoned -= {*roles.bench.unproven} & (context.conduct.dissenters | context.conduct.misfits)
+        # A proven member's seat takes a used gradient, and a round of DiLoCo may give none for an
+        # hour.
+        seasoned -= {*roles.proven_set.unproven} & (
+            context.conduct.dissenters | context.conduct.misfits
+        )
         seasoned.update(n for n in view.standbys if context.confirms(n) and not context.lagging(n))
         seasoned = seasoned - gone if view.started else {*roles.ranked}
         slow = tuple(name for name in (*slow, *too_slow) if name in roles.staying)
-        hidden = tuple(name for name in hidden if name not in gone)
+        undialable = tuple(name for name in undialable if name not in gone)
         current = tuple(name for name in view.voters if name not in gone)
-        suspects = {*self.inquiry.suspects, *self._wishing(Wish.LEAVE)}
+        suspects = {*self.inquiry.suspects, *self._requesting(RequestKind.LEAVE)}
         if too_slow:
-            unseated = voters.spared(members, too_slow, seasoned - suspects - {*hidden})
+            unseated = voters.spared(members, too_slow, seasoned - suspects - {*undialable})
             seasoned, current = seasoned - unseated, tuple(n for n in current if n not in unseated)
         untried = self.reports.untried(members.values())
         if not view.started:  # The founders are all equally new, and spread over the regions.
             untried = {name for name in untried if members[name].stable}
         shrinking = current != view.voters
         overdue = self.roll.overdue() if shrinking else ()
-        hung = self._wishing(Wish.RESIGN)
-        labs = {n: context.peer(n).gossip.lab or n for n in hidden if hung and n != me}
+        hung = self._requesting(RequestKind.RESIGN)
+        labs = {n: context.peer(n).gossip.lab or n for n in undialable if hung and n != me}
         chosen = voters.choose(
             members,
             seasoned,
             current,
             suspects,
             me,
-            hidden,
+            undialable,
             untried,
             shrinking,
             overdue,
@@ -576,12 +630,12 @@ class Leader:
             labs,
         )
         # The order of succession. One with a cut link would soon have to hand over again.
-        last = {*slow, *self._steward.unfit}
-        chosen = tuple(sorted(chosen, key=lambda name: (name in hidden, name in last)))
+        last = {*slow, *self._sum_coordinator.unfit}
+        chosen = tuple(sorted(chosen, key=lambda name: (name in undialable, name in last)))
         wanted = self.inquiry.mediator() or (stepping and self._survey.better_leader()) or me
         fit = sorted(
             chosen,
-            key=lambda name: (name in suspects, name in hidden, name in slow, name != wanted),
+            key=lambda name: (name in suspects, name in undialable, name in slow, name != wanted),
         )
         return chosen, fit[0] if fit else ""
 
@@ -589,11 +643,11 @@ class Leader:
         """If only one member or only the silent are left, there is no choice to wait for,
         unless a voter merely resigns. That one can stay."""
         view, suspects = self._context.view, {*self.inquiry.suspects}
-        going = {*roles.gone, *self._wishing(Wish.LEAVE)}.intersection(view.voters)
+        going = {*roles.gone, *self._requesting(RequestKind.LEAVE)}.intersection(view.voters)
         same = {*names} == {*view.voters} and not going & roles.gone
         founding = not view.started and roles.ranked
         last = len(roles.members) == 1 or suspects.issuperset(roles.members)
-        last &= going.isdisjoint(self._wishing(Wish.RESIGN))
+        last &= going.isdisjoint(self._requesting(RequestKind.RESIGN))
         if (same and not going) or founding or last:
             self.roll.end()
             return True

@@ -73,5 +73,5 @@ class RollCall:
         context = self._context
         if member == context.me or not context.view.has(member.name, member.incarnation):
             return True
-        answer = context.peer(member.name).stance.present
+        answer = context.peer(member.name).state.present
         return (answer == self.number or member in self._reached) and context.confirms(member.name)

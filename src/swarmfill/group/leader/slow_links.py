@@ -173,7 +173,7 @@ class SlowLinks:
     def _may_rest(self, name: str) -> bool:
         """A leader may only if it has a voter to hand over to."""
         context, view = self._context, self._context.view
-        heirs = (n for n in view.voters if n not in (name, *view.hidden, *view.slow_links))
+        heirs = (n for n in view.voters if n not in (name, *view.undialable, *view.slow_links))
         return name != context.me.name or any(map(context.confirms, heirs))
 
     def _most_resting(self) -> int:
@@ -183,9 +183,9 @@ class SlowLinks:
         context = self._context
         if name == context.me.name:
             return True
-        stance = context.peer(name).stance
-        is_level = stance.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
-        return context.confirms(name) and is_level and not context.far_behind(stance.index)
+        state = context.peer(name).state
+        is_level = state.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
+        return context.confirms(name) and is_level and not context.far_behind(state.index)
 
     def _times(self) -> Times:
         context, view = self._context, self._context.view
@@ -235,8 +235,8 @@ class SlowLinks:
         for cell in stripes.layout(self._context.view, plan).cells if found and plan else ():
             for name in found.keys() & cell.members:
                 # Owners that hold one member up do the same to the others that own nothing.
-                fellows_s = (up.get(each, 0.0) for each in cell.others if each != name)
-                explained_s = min(_owners_s(cell, name, up), max(fellows_s, default=math.inf))
+                cell_peers_s = (up.get(each, 0.0) for each in cell.others if each != name)
+                explained_s = min(_owners_s(cell, name, up), max(cell_peers_s, default=math.inf))
                 if found[name][0] < _SLOWER * explained_s:
                     del found[name]
         return found

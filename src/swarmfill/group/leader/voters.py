@@ -18,7 +18,7 @@ def choose(
     current: tuple[str, ...],
     suspects: Collection[str],
     first: str,
-    hidden: Collection[str] = (),
+    undialable: Collection[str] = (),
     untried: Collection[str] = (),
     shrinking: bool = False,
     overdue: Collection[str] = (),
@@ -30,31 +30,31 @@ def choose(
     Fresh members vote only when nobody else is left, and the `untried` after all others, the
     oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
     The `overdue` yield a seat to another candidate, but never make the seats fewer.
-    Hidden members that have dialled each other have the same entry in `labs`.
+    Undialable members that have dialled each other have the same entry in `labs`.
     """
     pool = eligible(members, seasoned, current, suspects)
 
     def unfitness(name: str) -> tuple[bool, ...]:
-        doubts = name in suspects, name in untried, name in hidden, name in overdue
+        doubts = name in suspects, name in untried, name in undialable, name in overdue
         return *doubts, not members[name].stable, name != first, name not in current
 
     # Members on one machine die together. On fewer machines, sharing still survives a process.
     fittest = {members[n].machine or n: n for n in sorted(pool, key=unfitness)[::-1]}
-    unsure = {*suspects, *untried, *hidden}
+    unsure = {*suspects, *untried, *undialable}
     if sum(name not in unsure for name in fittest.values()) >= _LEAST_MACHINES:
         doubles = {*pool} - {*fittest.values()}
         members = {name: each for name, each in members.items() if name not in doubles}
         pool = [name for name in pool if name not in doubles]
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
     stable = _stable(
-        members, [name for name in pool if name not in untried], current, suspects, hidden
+        members, [name for name in pool if name not in untried], current, suspects, undialable
     )
     pool = stable or pool
-    reachable = {name: members[name] for name in stable or members if name not in hidden}
-    if hidden and any(name not in suspects for name in reachable):
-        spares = [name for name in pool if name in hidden and name not in suspects]
+    reachable = {name: members[name] for name in stable or members if name not in undialable}
+    if undialable and any(name not in suspects for name in reachable):
+        spares = [name for name in pool if name in undialable and name not in suspects]
         pool = _sound(eligible(reachable, seasoned, current, suspects), suspects)
-        # Two hidden voters might have no link, but one has a link to every other voter.
+        # Two undialable voters might have no link, but one has a link to every other voter.
         spares.sort(key=lambda name: name not in current)
         if len(pool) % 2 == 0 and len(pool) < MAX_VOTERS:
             pool += spares[:1]
@@ -116,13 +116,13 @@ def _stable(
     pool: list[str],
     current: tuple[str, ...],
     suspects: Collection[str],
-    hidden: Collection[str],
+    undialable: Collection[str],
 ) -> list[str]:
     """Those to whom the votes are left, if there are enough and one of them can lead."""
     stable = _sound([name for name in pool if members[name].stable], suspects)
     live = [name for name in stable if name not in suspects]
     enough = len(stable if {*current} <= {*stable} else live) >= LEAST_STABLE
-    return stable if enough and any(name not in hidden for name in live) else []
+    return stable if enough and any(name not in undialable for name in live) else []
 
 
 def _largest(names: list[str], kind: Callable[[str], object]) -> list[str]:

@@ -1,4 +1,4 @@
-"""Finds the members that cannot be dialled, such as those behind NAT. They are called hidden.
+"""Finds the members that cannot be dialled, such as those behind NAT. They are called undialable.
 
 A link that works shows nothing, since the other end may have dialled it. So every member knocks
 once at each voter, and every voter once at each member, and again when their link is replaced.
@@ -20,10 +20,10 @@ _FIRST_S = 0.5
 """A newcomer's first step comes first."""
 _AGAIN_S = 1.0
 _RENEW_S, _LEASE_S = 10.0, 30.0
-"""A member stays hidden only while somebody goes on finding it so."""
+"""A member stays undialable only while somebody goes on finding it so."""
 _AT_ONCE, _WALLED = 4, 32
 _RENEWERS = 8
-"""So many hidden members of each region try all other hidden members."""
+"""So many undialable members of each region try all other undialable members."""
 _VERDICT_S, _TRIAL_S = 2.5, 4.0
 """Time for one knock to fail, and for two."""
 
@@ -45,12 +45,15 @@ class Knocker:
         self._at_once = _AT_ONCE
 
     def walled(self) -> None:
-        """Its pull could dial only one juror. That counts as a first failed knock at the others.
+        """Its pull could dial only one proven member. That counts as a first failed knock at the
+        others.
 
-        All are tried at once, or the votes would pass from one hidden member to the next.
+        All are tried at once, or the votes would pass from one undialable member to the next.
         """
         context, view = self._context, self._context.view
-        names = (n for n in dict.fromkeys((*view.voters, *view.members)) if n not in view.hidden)
+        names = (
+            n for n in dict.fromkeys((*view.voters, *view.members)) if n not in view.undialable
+        )
         for name in itertools.islice(names, _WALLED):
             if name != context.me.name and view.members[name] not in self._doors:
                 self._doors[view.members[name]] = _Door(-math.inf, failed=True)
@@ -65,9 +68,9 @@ class Knocker:
         for name in view.members if context.voter else (*view.voters, *newcomers, *marked):
             if name != context.me.name and view.members[name] not in doors:
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
-        self._doors, hidden, healed_at = doors, {*view.hidden}, context.peers.returned_at
-        reached = (m.name for m, door in doors.items() if door.reached and m.name in hidden)
-        context.lab = min((context.me.name, *reached)) if context.hidden else ""
+        self._doors, undialable, healed_at = doors, {*view.undialable}, context.peers.returned_at
+        reached = (m.name for m, door in doors.items() if door.reached and m.name in undialable)
+        context.lab = min((context.me.name, *reached)) if context.undialable else ""
         due = [
             (member, door)
             for member, door in doors.items()
@@ -75,7 +78,7 @@ class Knocker:
             or (not door.knocked_at and member.name in marked)
             or (
                 now - door.since >= _AGAIN_S
-                and (member.name not in hidden or healed_at > door.knocked_at)
+                and (member.name not in undialable or healed_at > door.knocked_at)
             )
         ]
         for member, door in due[: self._at_once]:
@@ -84,27 +87,32 @@ class Knocker:
         self._at_once = _AT_ONCE
 
     def _newcomers(self) -> list[str]:
-        """A hidden member tries them too, since the voters may all be behind a newcomer's NAT."""
+        """An undialable member tries them too, since the voters may all be behind a newcomer's
+        NAT."""
         view = self._context.view
         known, self._known = self._known, view.members
-        if known is view.members or not known or self._context.me.name not in view.hidden:
+        if known is view.members or not known or self._context.me.name not in view.undialable:
             return []
         return [name for name, member in view.members.items() if known.get(name) != member]
 
     def _marks_to_renew(self) -> tuple[str, ...]:
-        """The voters may share a hidden member's NAT, and whoever found it hidden may have died."""
+        """The voters may share an undialable member's NAT, and whoever found it undialable may have
+        died."""
         context, view = self._context, self._context.view
-        if not context.hidden:
+        if not context.undialable:
             return ()
-        local = (name for name in view.hidden if view.members[name].region == context.me.region)
-        return view.hidden if context.me.name in itertools.islice(local, _RENEWERS) else ()
+        local = (name for name in view.undialable if view.members[name].region == context.me.region)
+        return view.undialable if context.me.name in itertools.islice(local, _RENEWERS) else ()
 
     def _near(self) -> list[str]:
-        """While hidden members vote beside the only other one, they find out who shares a lab."""
+        """While undialable members vote beside the only other one, they find out who shares a
+        lab."""
         context, view = self._context, self._context.view
-        if not (context.hidden and len(view.members) - len(view.hidden) == 1 < len(view.voters)):
+        if not (
+            context.undialable and len(view.members) - len(view.undialable) == 1 < len(view.voters)
+        ):
             return []
-        return [name for name in view.hidden if view.members[name].region == context.me.region]
+        return [name for name in view.undialable if view.members[name].region == context.me.region]
 
     def relinked(self, address: str) -> None:
         """Its link was replaced, perhaps because its address has lapsed."""
@@ -117,17 +125,17 @@ class Knocker:
         context, door = self._context, self._doors.get(member)
         if door is None:
             return False
-        hidden = member.name in context.view.hidden
+        undialable = member.name in context.view.undialable
         if reached:
             door.reached = True
-            return (hidden and door.failed) or not context.view.started
+            return (undialable and door.failed) or not context.view.started
         door.since = context.clock.now
-        if reached is None or (context.peers.returned_at >= door.knocked_at and not hidden):
+        if reached is None or (context.peers.returned_at >= door.knocked_at and not undialable):
             return False  # A pause, or a cut that has healed meanwhile.
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
         again, door.failed = door.failed, True
-        return again or hidden or (lasted and context.peers.confirms(member))
+        return again or undialable or (lasted and context.peers.confirms(member))
 
 
 class Reports:
@@ -137,10 +145,12 @@ class Reports:
         self._context, view = context, context.view
         self._reached: set[Member] = set()
         """Founders that have answered a knock."""
-        self._told_at = dict.fromkeys(map(view.members.__getitem__, view.hidden), context.clock.now)
+        self._told_at = dict.fromkeys(
+            map(view.members.__getitem__, view.undialable), context.clock.now
+        )
 
     def untried(self, members: Iterable[Member]) -> set[str]:
-        """The members that may yet prove hidden. Left with the votes, they might not reach each
+        """The members that may yet prove undialable. Left with the votes, they might not reach each
         other, and could then not hand them back."""
         view = self._context.view
         new = {each.name for each in members if view.members.get(each.name) != each}
@@ -151,7 +161,7 @@ class Reports:
         """Whether the run's first seats have to wait for a knock. Of two, only the first votes,
         and three that can be dialled survive more than the first does alone."""
         pending = self._pending(founders)
-        reached = {each.name for each in founders} - pending - {*self._context.view.hidden}
+        reached = {each.name for each in founders} - pending - {*self._context.view.undialable}
         return len(founders) > 2 and bool(pending) and len(reached) < 3
 
     def _pending(self, founders: Iterable[Member]) -> set[str]:
@@ -161,17 +171,22 @@ class Reports:
             each.name
             for each in founders
             if view.members.get(each.name) != each
-            or (each.name in recent and each not in self._reached and each.name not in view.hidden)
+            or (
+                each.name in recent
+                and each not in self._reached
+                and each.name not in view.undialable
+            )
         }
 
     def held_back(self) -> set[str]:
-        """Newcomers that are to wait for their knocks, in a run that has hidden members already.
+        """Newcomers that are to wait for their knocks, in a run that has undialable members
+        already.
 
-        A hidden one that owned stripes would stall the sum.
+        An undialable one that owned stripes would stall the sum.
         """
         view = self._context.view
-        wary = view.hidden and view.is_striped(view.length)
-        return self._admitted_within(_VERDICT_S) - {*view.hidden} if wary else set()
+        wary = view.undialable and view.is_striped(view.length)
+        return self._admitted_within(_VERDICT_S) - {*view.undialable} if wary else set()
 
     def _admitted_within(self, seconds: float) -> set[str]:
         context, names = self._context, set[str]()
@@ -190,7 +205,7 @@ class Reports:
         elif self._context.view.members.get(member.name) == member and member.name not in suspects:
             self._told_at[member] = self._context.clock.now
 
-    def hidden(self) -> tuple[str, ...]:
+    def undialable(self) -> tuple[str, ...]:
         view, now = self._context.view, self._context.clock.now
         self._told_at = {
             member: at

@@ -1,4 +1,5 @@
-"""A second juror's root, for a worker or an operator that could dial only the one that it copied.
+"""A second proven member's root, for a worker or an operator that could dial only the one that it
+copied.
 
 The question goes through a member that it does reach. The answer is read between two steps, so
 nobody waits for a gradient. Any of it may be lost, and the copy then stays marked as one word.
@@ -18,17 +19,17 @@ _LAST_TURN = 2
 """A joiner asks three times, and counts from zero."""
 
 
-def ask(context: Context, wish: events.AskSecond) -> None:
+def ask(context: Context, request: events.AskSecond) -> None:
     members = (each for each in context.peers.table.values() if context.is_member(each))
     heard = (each for each in members if context.peers.hears(each))
-    if peer := min(heard, key=lambda each: each.name != wish.donor, default=None):
-        context.send(peer, Inquire(wish.step, wish.donor, wish.turn))
+    if peer := min(heard, key=lambda each: each.name != request.donor, default=None):
+        context.send(peer, Inquire(request.step, request.donor, request.turn))
 
 
 def ask_for_operator(context: Context, step: int) -> None:
-    """An operator is in no group, so the juror that it reaches asks in its own name."""
+    """An operator is in no group, so the proven member that it reaches asks in its own name."""
     me = context.me
-    for name in context.view.jurors[:_SENIORS] if context.member else ():
+    for name in context.view.proven_members[:_SENIORS] if context.member else ():
         if name != me.name:
             context.send(context.peer(name), Inquire(step, me.name, 0, me.address))
 
@@ -56,26 +57,30 @@ def answer(context: Context, asked: Examine, held: tuple[int, bytes] | None) -> 
 
 
 def _ask_the_rest(context: Context, peer: Peer, question: Inquire, asked: str) -> None:
-    """Nobody can tell which jurors have just died, so the last turn goes to all of them.
+    """Nobody can tell which proven members have just died, so the last turn goes to all of them.
 
     They do not decline aloud, because the joiner stops waiting after one refusal for each turn.
     """
-    for name in context.view.jurors:
+    for name in context.view.proven_members:
         if name not in (question.donor, peer.name, context.me.name, asked):
             context.send(context.peer(name), replace(question, asker=peer.address, extra=True))
 
 
 def _may_vouch(context: Context) -> bool:
-    """A worker that has restarted has a juror's name, and perhaps only a copy of the asker's."""
+    """A worker that has restarted has a proven member's name, and perhaps only a copy of the
+    asker's."""
     lineage = context.lineage
     return context.member and lineage.compared and not lineage.changed
 
 
 def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:
-    """The longest-serving jurors come first. A question is passed on only once."""
-    jurors = [name for name in context.view.jurors if name not in (question.donor, peer.name)]
+    """The longest-serving proven members come first. A question is passed on only once."""
+    proven_members = [
+        name for name in context.view.proven_members if name not in (question.donor, peer.name)
+    ]
     if question.asker:
-        return context.me.name if context.me.name in jurors else ""
-    # A joiner has only a few turns, which must not all go to jurors that are known to be dead.
-    jurors.sort(key=lambda name: context.peers.gone(context.view.members[name]))
-    return jurors[question.turn % len(jurors)] if jurors else ""
+        return context.me.name if context.me.name in proven_members else ""
+    # A joiner has only a few turns, which must not all go to proven members that are known to be
+    # dead.
+    proven_members.sort(key=lambda name: context.peers.gone(context.view.members[name]))
+    return proven_members[question.turn % len(proven_members)] if proven_members else ""

@@ -122,5 +122,5 @@ class Warmer:
     def _is_heir(self) -> bool:
         """A region's next voter, and so its next head, is its senior member."""
         me = self._context.me
-        fellows = (m.name for m in self._context.view.members.values() if m.region == me.region)
-        return me.name in itertools.islice(fellows, _HEIRS)
+        cell_peers = (m.name for m in self._context.view.members.values() if m.region == me.region)
+        return me.name in itertools.islice(cell_peers, _HEIRS)

@@ -10,8 +10,8 @@ from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload
 from swarmfill.group.members import seconds
-from swarmfill.group.messages import Knocked, Motion, Petition
-from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
+from swarmfill.group.messages import Knocked, MembershipRequest, Motion
+from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
 from swarmfill.group.paxos.acceptor import Replica
 
 _RELAYS = 2
@@ -21,7 +21,7 @@ def dispatch(
     context: Context,
     replica: Replica,
     follower: Follower,
-    petitioner: Petitioner,
+    requester: Requester,
     peer: Peer,
     body: messages.Body,
     payload: Payload,
@@ -47,9 +47,9 @@ def dispatch(
         replica.warmer.receive(peer, body, payload)
     elif isinstance(body, messages.Probed):
         replica.survey.answered(peer, body)
-    elif isinstance(body, Petition):
-        if body.hops < PETITION_HOPS or body.member.name == peer.name:
-            petitioner.pass_on(replica, body)
+    elif isinstance(body, MembershipRequest):
+        if body.hops < REQUEST_HOPS or body.member.name == peer.name:
+            requester.pass_on(replica, body)
     elif isinstance(body, messages.Inquire | messages.Attest):
         seconds.receive(context, peer, body)
     elif isinstance(body, Knocked | Motion):

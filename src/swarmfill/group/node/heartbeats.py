@@ -1,12 +1,12 @@
-"""Whom a worker watches, and what its beats tell each peer."""
+"""Whom a worker watches, and what its heartbeats tell each peer."""
 
 from __future__ import annotations
 
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
-from swarmfill.group.failure_detector import BEAT_S, Peer
+from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
 from swarmfill.group.members.neighbors import Neighbors
-from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Beat, Gossip, Stance
+from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Gossip, Heartbeat, PeerState
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.group.paxos.acceptor import Replica
 
@@ -15,7 +15,7 @@ _SCOUT_S = 1.5
 _ANY_SIZE = 1 << 32
 
 
-class Beats:
+class Heartbeats:
     def __init__(self, context: Context, neighbors: Neighbors) -> None:
         self._context, self._neighbors = context, neighbors
         self.stalls = Stalls(context)
@@ -37,7 +37,9 @@ class Beats:
             watching = asking or peer.address in neighbors
             self._send(
                 peer,
-                Stance(step=step, watching=watching, feed=asking, whole_bytes=follower.whole_bytes),
+                PeerState(
+                    step=step, watching=watching, feed=asking, whole_bytes=follower.whole_bytes
+                ),
                 None,
             )
 
@@ -51,7 +53,7 @@ class Beats:
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
         if lost and quorate and not context.voter:  # The voters may not reach each other.
-            quorate = any(context.trusts(n) and context.peer(n).stance.quorate for n in view.voters)
+            quorate = any(context.trusts(n) and context.peer(n).state.quorate for n in view.voters)
         if view.members or delivered:  # The trainer gets the last step before it hears of the end.
             self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
         missing = self._missing()
@@ -59,12 +61,12 @@ class Beats:
         orphan = attached and upstream is not None and upstream != parent
         up = view.members[upstream].address if upstream else None
         now, attempts = context.clock.now, replica.round.attempts
-        testifies = not context.ranked or bool(view.roots.parts)
+        reports_its_root = not context.ranked or bool(view.roots.parts)
         for peer in self._audience():
             name, is_up = peer.name, peer.address == up
             asked = probes.get(peer.address, ())
             feed = peer.address == follower.source or peer.address in follower.suppliers
-            stance = Stance(
+            state = PeerState(
                 index=view.index,
                 head=view.head,
                 step=view.step,
@@ -81,23 +83,25 @@ class Beats:
                 if office and name in office.inquiry.witnesses
                 else (),
                 failed=tuple(each for each in asked if not context.trusts(each)) if asked else (),
-                missing=missing if is_up or peer.stance.want else (),
+                missing=missing if is_up or peer.state.want else (),
                 quorate=quorate,
                 stalled=self.stalls.current.reason,
                 cause=self.stalls.current.cause,
-                testimony=context.testimony if testifies and name == replica.leader else None,
+                root_report=context.root_report
+                if reports_its_root and name == replica.leader
+                else None,
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
-                settled=attempts.settled and (is_up or peer.stance.want),
+                settled=attempts.settled and (is_up or peer.state.want),
                 lacks=replica.bare_offer is not None,
                 call=office.roll.number if office and name in office.roll.called else 0,
-                present=peer.stance.call,
+                present=peer.state.call,
             )
-            if stance != peer.told or now - peer.told_at >= BEAT_S:
-                self._send(peer, stance, self._gossip(replica, peer, is_up, caught_up))
+            if state != peer.told or now - peer.told_at >= HEARTBEAT_S:
+                self._send(peer, state, self._gossip(replica, peer, is_up, caught_up))
 
     def _gossip(self, replica: Replica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
         context = self._context
-        upward = is_up or peer.stance.want
+        upward = is_up or peer.state.want
         costs = tuple(replica.survey.costs.values())
         costs = costs if upward or peer.name == replica.leader else ()
         ready = int(caught_up)
@@ -126,21 +130,21 @@ class Beats:
             link_times=context.link_times.report(below) if upward else {},
         )
 
-    def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:
+    def _send(self, peer: Peer, state: PeerState, gossip: Gossip | None) -> None:
         context, now = self._context, self._context.clock.now
         if gossip is None:
-            if stance == peer.told and now - peer.told_at < BEAT_S:
+            if state == peer.told and now - peer.told_at < HEARTBEAT_S:
                 return
             gossip = Gossip(deaf=context.peers.deaf_to(peer))
-        peer.told, peer.told_at = stance, now
-        context.send(peer, Beat(now, peer.beat_at, stance, gossip))
+        peer.told, peer.told_at = state, now
+        context.send(peer, Heartbeat(now, peer.heartbeat_at, state, gossip))
 
     def _audience(self) -> list[Peer]:
         peers = self._context.peers
         return [
             peer
             for peer in peers.table.values()
-            if peer.watched_since is not None or (peer.stance.watching and peers.hears(peer))
+            if peer.watched_since is not None or (peer.state.watching and peers.hears(peer))
         ]
 
     def _watch(
@@ -158,9 +162,9 @@ class Beats:
         parent = context.topology.parent(me) if context.ranked else None
         if parent and parent in view.ranked:
             names.append(parent)
-        if upstream != parent or not parent or context.hidden:
+        if upstream != parent or not parent or context.undialable:
             names.append(replica.leader)
-        if context.hidden and (exchange := replica.round.attempts.exchange):
+        if context.undialable and (exchange := replica.round.attempts.exchange):
             names += exchange.peers  # They cannot dial it to say where their stripes come from.
         lost = upstream is None and replica.office is None
         names += replica.warmer.edges
@@ -194,9 +198,9 @@ class Beats:
         """A silent proposer's still stand, so its successor need not wait for the same ones."""
         context = self._context
         return {
-            peer.address: tuple(name for name in peer.stance.probe if name in context.view.members)
+            peer.address: tuple(name for name in peer.state.probe if name in context.view.members)
             for peer in context.peers.table.values()
-            if peer.stance.probe
+            if peer.state.probe
             and context.is_member(peer)
             and (peer.name == context.view.proposer or context.peers.hears(peer))
         }
@@ -206,7 +210,7 @@ class Beats:
         for child in context.children():
             if context.trusts(child):
                 missing += [
-                    n for n in context.peer(child).stance.missing if n in context.view.ranked
+                    n for n in context.peer(child).state.missing if n in context.view.ranked
                 ]
             else:
                 missing.append(child)

@@ -10,12 +10,12 @@ from swarmfill.group.events import NEAR_SOURCES, Left, Lingering
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Petition, Wish
+from swarmfill.group.messages import MembershipRequest, RequestKind
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.group.paxos.acceptor import Replica
 
-_PETITION_AGAIN_S = 0.4
-PETITION_HOPS = 6
+_REQUEST_AGAIN_S = 0.4
+REQUEST_HOPS = 6
 LEAVE_S = 5.0
 """A leaver from which nobody has taken anything for so long goes anyway, as if it had died."""
 _LINGERING_S = 1.0
@@ -23,7 +23,7 @@ _ADMISSION_S = 0.6
 """A leaver waits this long for an admission that it had asked for, to undo it."""
 
 
-class Petitioner:
+class Requester:
     def __init__(self, context: Context, trainer: TrainerWatch, stalls: Stalls) -> None:
         self._context, self._trainer, self._stalls = context, trainer, stalls
         self.admitting = False
@@ -37,7 +37,7 @@ class Petitioner:
         self._asked_step = -1
         """Since which step nothing but payloads has stood in the way of its leave."""
         self._taken_at = self._lingered_at = 0.0
-        self._petitioned: tuple[object, float] = (None, 0.0)
+        self._requested: tuple[object, float] = (None, 0.0)
 
     @property
     def leaving(self) -> bool:
@@ -61,48 +61,49 @@ class Petitioner:
             self._lingered_at = now
             context.outputs.append(Lingering())
 
-    def _wish(self) -> Wish | None:
+    def _request_kind(self) -> RequestKind | None:
         context = self._context
         if not context.member:
-            return Wish.ADMIT if self.admitting and not self._leaving_since else None
+            return RequestKind.ADMIT if self.admitting and not self._leaving_since else None
         if self._leaving_since:
-            return Wish.LEAVE
-        if self._trainer.hung or self._blocks_verdict():
-            return Wish.RESIGN
+            return RequestKind.LEAVE
+        if self._trainer.hung or self._blocks_audit_result():
+            return RequestKind.RESIGN
         # With a rank, one that is pulling again would pass for a holder of the state.
         may_train = self._trainer.alive and not self._trainer.repairing
-        return Wish.RANK if may_train and not context.ranked else None
+        return RequestKind.RANK if may_train and not context.ranked else None
 
-    def _blocks_verdict(self) -> bool:
-        """A member in mid-repair has no root to give, and its repair may wait for that verdict."""
+    def _blocks_audit_result(self) -> bool:
+        """A member in mid-repair has no root to give, and its repair may wait for that audit
+        result."""
         context, waited_for = self._context, self._stalls.current.cause == "jury"
-        has_say = context.ranked or context.me.name in context.view.jurors
-        return waited_for and self._trainer.repairing and has_say and not context.testimony
+        has_say = context.ranked or context.me.name in context.view.proven_members
+        return waited_for and self._trainer.repairing and has_say and not context.root_report
 
     def poll(self, replica: Replica, follower: Follower) -> None:
-        context, wish, source = self._context, self._wish(), follower.source
+        context, kind, source = self._context, self._request_kind(), follower.source
         now = context.clock.now
         if self.leaving and context.voter and self._awaits_heir(replica):
             self._taken_at, self._asked_step = now, context.view.step
-        key = (wish, replica.leader, replica.upstream(), source)
-        if wish is None or (key == self._petitioned[0] and now < self._petitioned[1]):
+        key = (kind, replica.leader, replica.upstream(), source)
+        if kind is None or (key == self._requested[0] and now < self._requested[1]):
             return
-        self._petitioned = (key, now + _PETITION_AGAIN_S)
+        self._requested = (key, now + _REQUEST_AGAIN_S)
         holder = context.view.members.get(context.me.name)
-        petition = Petition(
+        request = MembershipRequest(
             context.me,
-            wish,
+            kind,
             holder.incarnation if holder else None,
             context.view.index,
-            PETITION_HOPS,
+            REQUEST_HOPS,
             self._trainer.proven,
             self.farewell,
         )
-        self.pass_on(replica, petition)
+        self.pass_on(replica, request)
         # Its link to the leader may still be cold, or be longer than the way through a neighbor.
-        near = follower.sources[:NEAR_SOURCES] if wish is Wish.ADMIT else []
+        near = follower.sources[:NEAR_SOURCES] if kind is RequestKind.ADMIT else []
         for address in dict.fromkeys(filter(None, (source, *near))):
-            context.send(context.peers.at(address), petition)
+            context.send(context.peers.at(address), request)
 
     def _awaits_heir(self, replica: Replica) -> bool:
         """The leader cannot yet tell who is alive to take this worker's vote."""
@@ -123,15 +124,15 @@ class Petitioner:
             return not context.member
         view, removed_at = context.view, self.removed_at
         holders = sum(
-            context.peer(name).stance.index >= removed_at or context.peers.gone(view.members[name])
+            context.peer(name).state.index >= removed_at or context.peers.gone(view.members[name])
             for name in view.voters
         )
-        level = (p for p in map(context.peer, view.voters) if p.stance.index >= removed_at)
+        level = (p for p in map(context.peer, view.voters) if p.state.index >= removed_at)
         kept = min((peer.gossip.kept for peer in level), default=0)
         followers = (
-            p for p in self._lacking() if p.name not in view.ranked or p.stance.index < kept
+            p for p in self._lacking() if p.name not in view.ranked or p.state.index < kept
         )
-        waiting = any(peer.stance.watching for peer in followers)
+        waiting = any(peer.state.watching for peer in followers)
         return (holders >= view.majority or not view.voters) and not waiting
 
     def _moving(self) -> list[Peer]:
@@ -151,12 +152,12 @@ class Petitioner:
         return [
             peer
             for peer in peers.table.values()
-            if 0 <= peer.stance.index < owed_index and peers.hears(peer) and not peer.refused
+            if 0 <= peer.state.index < owed_index and peers.hears(peer) and not peer.refused
         ]
 
-    def pass_on(self, replica: Replica, petition: Petition) -> None:
+    def pass_on(self, replica: Replica, request: MembershipRequest) -> None:
         """Up the tree, whose links are warm."""
         upstream = replica.upstream()
-        if not replica.take_petition(petition) and upstream and petition.hops:
-            onward = msgspec.structs.replace(petition, hops=petition.hops - 1)
+        if not replica.take_request(request) and upstream and request.hops:
+            onward = msgspec.structs.replace(request, hops=request.hops - 1)
             self._context.send(self._context.peer(upstream), onward)

@@ -26,14 +26,14 @@ from swarmfill.group.log import records
 from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.log.store import CAP_BYTES, Entry
 from swarmfill.group.lost_time import JoinCosts
-from swarmfill.group.members import chronicle, seconds
+from swarmfill.group.members import change_log, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.messages import Disconnect, Envelope, Knocked, Motion, Moved
 from swarmfill.group.node.dispatch import dispatch, report
-from swarmfill.group.node.heartbeats import Beats
-from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
+from swarmfill.group.node.heartbeats import Heartbeats
+from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
 from swarmfill.group.node.phases import TRANSITIONS, Phase
 from swarmfill.group.paxos import asides, recovery
 from swarmfill.group.paxos.acceptor import Replica
@@ -42,7 +42,7 @@ from swarmfill.group.paxos.instance import Paxos
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.roots import Lineage, Table
 
-_Said = TypeVar("_Said", events.Contribute, events.Testimony)
+_Said = TypeVar("_Said", events.Contribute, events.RootReport)
 
 TICK_S = 0.1
 _FOUNDER_BACKLOG_BYTES = 128 << 20
@@ -65,10 +65,10 @@ class Node:
         self._agreement, self._log_bytes, self._large_bytes = agreement, log_bytes, large_bytes
         self.replica: Replica | None = None
         self._neighbors = Neighbors(context, neighbors)
-        self.beats = Beats(context, self._neighbors)
+        self.heartbeats = Heartbeats(context, self._neighbors)
         self._trainer = TrainerWatch(context.clock)
         self._trains = True
-        self._petitioner = Petitioner(context, self._trainer, self.beats.stalls)
+        self._requester = Requester(context, self._trainer, self.heartbeats.stalls)
         self._knocker = Knocker(context)
         self._follower = Follower(context, (), large_bytes)
         self._delivery: Delivery | None = None
@@ -83,7 +83,7 @@ class Node:
         """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
         self.succession = recovery.Succession(context)
-        self.join_costs, self.departures = JoinCosts(), chronicle.Departures()
+        self.join_costs, self.departures = JoinCosts(), change_log.Departures()
         self._swept_at = 0.0
 
     @property
@@ -120,23 +120,24 @@ class Node:
         return self.context.early_exchange if self.replica and self.member else None
 
     def addresses(self, own: bool = True) -> list[str]:
-        """The other members that can be dialled: jurors first, and among them those of this region.
+        """The other members that can be dialled: proven members first, and among them those of this
+        region.
 
-        If no such juror is left, hidden ones are worth a try. For its `own` pull, it is none,
-        and they follow the rest if every such juror missed the last step, as a hung one does,
-        or may have left since this worker lost track of the run.
+        If no such proven member is left, undialable ones are worth a try. For its `own` pull, it is
+        none, and they follow the rest if every such proven member missed the last step, as a hung
+        one does, or may have left since this worker lost track of the run.
         """
         me, view = self.context.me, self.last_view
         if view is None:
             return []
         others, unproven = [m for m in view.members.values() if m.name != me.name], {*view.unproven}
         witnesses = view.witnesses(me.name if own else "")
-        hidden = {*view.hidden}.difference(witnesses)
+        undialable = {*view.undialable}.difference(witnesses)
         absent = self.view is None or self.context.absentees.issuperset(witnesses)
         if not (own and witnesses and absent):
-            others = [each for each in others if each.name not in hidden]
+            others = [each for each in others if each.name not in undialable]
         order = sorted(
-            others, key=lambda m: (m.name in hidden, m.name in unproven, m.region != me.region)
+            others, key=lambda m: (m.name in undialable, m.name in unproven, m.region != me.region)
         )
         return list(dict.fromkeys((*self._callers, *(each.address for each in order))))
 
@@ -159,7 +160,7 @@ class Node:
                 if standby and not context.member:
                     context.me = msgspec.structs.replace(context.me, standby=True)
                 # It stands until the trainer hears that it is a member: this view may be stale.
-                self._petitioner.admitting = True
+                self._requester.admitting = True
                 self._follower.finish_pull()
             case events.Hold():
                 context.me, self._trains = msgspec.structs.replace(context.me, standby=True), False
@@ -168,9 +169,9 @@ class Node:
             case events.Contribute():
                 context.proven, context.lineage = command.proven, command.lineage
                 self._contribute(self._with_new_roots(command))
-            case events.Testimony():
+            case events.RootReport():
                 context.proven, context.lineage = command.proven, command.lineage
-                context.testimony = self._with_new_roots(command)
+                context.root_report = self._with_new_roots(command)
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
                 if not context.member:
@@ -189,19 +190,19 @@ class Node:
                     self._delivery.acknowledge(step)
             case events.Reloading(keeps_state=keeps_state):
                 self._trainer.repairing = context.member
-                context.testimony = context.testimony if keeps_state else None
+                context.root_report = context.root_report if keeps_state else None
             case events.Pulling():
                 self._follower.pulling(command)
             case events.Freezing(active=active):
                 self._trainer.freezing(active)
-                self.beats.stalls.freezing(active)
+                self.heartbeats.stalls.freezing(active)
             case events.Patience(least_s=least_s):
                 self._trainer.patience_s = least_s
             case events.Farewell(parting=parting):
-                self._petitioner.farewell = parting
+                self._requester.farewell = parting
             case events.Leave():
-                context.testimony = None
-                self._petitioner.leave(self.view)
+                context.root_report = None
+                self._requester.leave(self.view)
 
     def receive(
         self, address: str, name: str, envelope: Envelope, payload: Payload, now: float
@@ -236,7 +237,7 @@ class Node:
         self.succession.arrived(address)
         context.peers.hear(peer)
         peer.refused = peer.broken = peer.foreign = False
-        if isinstance(body, messages.Beat):
+        if isinstance(body, messages.Heartbeat):
             news = peer.take(body, context.clock.now)
             if body.gossip.costs and self.replica and context.is_member(peer):
                 self.replica.survey.merge(body.gossip.survey, body.gossip.costs)
@@ -271,8 +272,9 @@ class Node:
 
     def disconnected(self, address: str, refused: bool) -> None:
         """A link was lost, or could not be made. `refused`: the host says nobody is there."""
-        if refused and (view := self.view):  # For a hidden member, it is some other host's word.
-            refused = all(view.members[name].address != address for name in view.hidden)
+        # For an undialable member, it is some other host's word.
+        if refused and (view := self.view):
+            refused = all(view.members[name].address != address for name in view.undialable)
         if peer := self.context.peers.table.get(address):
             if not (refused or peer.broken):  # Dial again at once, to learn whether it has died.
                 peer.told, peer.previewed = None, b""
@@ -291,7 +293,7 @@ class Node:
                 self.context,
                 self.replica,
                 self._follower,
-                Knocked(member, bool(reached), PETITION_HOPS),
+                Knocked(member, bool(reached), REQUEST_HOPS),
             )
 
     def introduced(self, dialled: str, advertised: str) -> None:
@@ -308,7 +310,7 @@ class Node:
         context.clock.advance(now)
         require_no_handover(old.stage if old else events.Stage.NONE, ends_handover)
         following = self.view and (
-            context.testimony or (self.member and not self._trainer.repairing)
+            context.root_report or (self.member and not self._trainer.repairing)
         )
         if old and context.stranded_at is not None:
             old = msgspec.structs.replace(old, run=context.run, step=context.stranded_at)
@@ -340,7 +342,7 @@ class Node:
             self._poll_replica(self.replica)
         if not self.replica:
             self._poll_without_view()
-        self._petitioner.see_off()
+        self._requester.see_off()
         outputs, context.outputs = context.outputs, []
         return outputs
 
@@ -360,11 +362,11 @@ class Node:
         backlog_bytes = max(_FOUNDER_BACKLOG_BYTES, found.state_bytes // 8)
         self._delivery = Delivery(self.context, found.step, backlog_bytes)
         self.context.lineage = Lineage()
-        self.context.testimony = events.Testimony(found.step, b"", True, Lineage())
+        self.context.root_report = events.RootReport(found.step, b"", True, Lineage())
 
     def _first_roots(self, old: View) -> Table:
         """What a run that starts from this worker must hold. Empty if its trainer is behind."""
-        told = self.context.testimony
+        told = self.context.root_report
         if not old.roots.parts:
             root = self.succession.root_of(old.step)
             return Table(old.step, root) if root else Table()
@@ -385,8 +387,8 @@ class Node:
         stays = context.member and (context.voter or follow.step >= context.log.base.step)
         if stays and follow.run == context.run:
             self._trainer.repairing, self._trainer.contribution = True, None
-            self._petitioner.admitting = False
-            context.testimony = context.stranded_at = None
+            self._requester.admitting = False
+            context.root_report = context.stranded_at = None
         else:
             self._reset(tuple(self._aliases.pop(each, each) for each in follow.sources))
             self._enter(Phase.SEEKING)
@@ -410,7 +412,7 @@ class Node:
         if context.ranked:
             self._trainer.stirred()
         if context.member:
-            self._trainer.applied(step, context.view.step, context.testimony is not None)
+            self._trainer.applied(step, context.view.step, context.root_report is not None)
         self._follower.finish_pull()
 
     def _contribute(self, contribution: events.Contribute) -> None:
@@ -441,10 +443,10 @@ class Node:
         context = self.context
         self._enter(Phase.IDLE)
         self._reincarnate()
-        self._petitioner.admitting = False
+        self._requester.admitting = False
         self._last_view = self.last_view
-        self.replica = self._delivery = self._petitioner.removed_at = None
-        context.testimony = context.stranded_at = None
+        self.replica = self._delivery = self._requester.removed_at = None
+        context.root_report = context.stranded_at = None
         self._follower.finish_pull()
         self._follower = Follower(context, sources, self._large_bytes)
         for peer in context.peers.table.values():
@@ -453,7 +455,7 @@ class Node:
     def _reincarnate(self) -> None:
         context = self.context
         context.me = msgspec.structs.replace(context.me, incarnation=context.me.incarnation + 1)
-        context.member = context.hidden = False
+        context.member = context.undialable = False
         self._trainer.forget()
 
     def _begin(self, view: View) -> None:
@@ -469,7 +471,7 @@ class Node:
 
     def _move(self, address: str, moved: Moved, backed: bool = False) -> bool:
         """Never backwards, nor from a run that has its majority, unless nobody else is in it."""
-        view, stalls = self.view, self.beats.stalls
+        view, stalls = self.view, self.heartbeats.stalls
         alone = view and view.step <= moved.step and self.context.is_alone()
         if view and not (alone or backed) and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
             self.succession.note_rival(address, moved, view.step)
@@ -503,7 +505,7 @@ class Node:
                     self._begin(body.view)
                     self._follower.progressed(None)
         else:
-            dispatch(self.context, replica, self._follower, self._petitioner, peer, body, payload)
+            dispatch(self.context, replica, self._follower, self._requester, peer, body, payload)
 
     def _send_motions(self) -> None:
         context = self.context
@@ -517,7 +519,7 @@ class Node:
             if logged or run != context.run:
                 del self._motions[entry]
             elif self.replica:
-                report(context, self.replica, self._follower, Motion(entry, PETITION_HOPS))
+                report(context, self.replica, self._follower, Motion(entry, REQUEST_HOPS))
 
     def _appended(self, entry: Entry) -> None:
         self._follower.progressed(len(entry.payload) if entry.record.update else None)
@@ -527,7 +529,7 @@ class Node:
         welcome(self.context, entry)
         if self.phase is Phase.MEMBER:  # A learner may replay what was logged long ago.
             self.departures.note(entry.record, self._told_view, entry.view, entry.at)
-            chronicle.tell(
+            change_log.tell(
                 entry.record, self._told_view or entry.view, entry.view, self.context.me.name
             )
         self._told_view = entry.view
@@ -535,11 +537,11 @@ class Node:
             self._trainer.contribution = None
         if entry.member and self.phase is Phase.LEARNER:
             self._enter(Phase.MEMBER)
-            self._petitioner.admitting, self._petitioner.removed_at = False, None
+            self._requester.admitting, self._requester.removed_at = False, None
             self._trainer.restart()
         elif self.phase is Phase.MEMBER and not entry.member:
             self._enter(Phase.LEARNER)
-            self._petitioner.removed_at = entry.view.index
+            self._requester.removed_at = entry.view.index
             self._reincarnate()
             if self.context.me.name in entry.view.members:
                 self._displacements += 1
@@ -558,42 +560,42 @@ class Node:
                 self._fall_behind(follower.failure, tuple(follower.sources))
         known = [] if self.context.stranded_at is None else self.addresses()
         astray = bool(self.context.run) and not self._delivery
-        self.beats.idle(delivery.step if delivery else 0, self._follower, known, astray)
+        self.heartbeats.idle(delivery.step if delivery else 0, self._follower, known, astray)
 
     def _poll_replica(self, replica: Replica) -> None:
         context, follower = self.context, self._follower
-        leaving = self._petitioner.leaving
+        leaving = self._requester.leaving
         try:
             for record, payload in follower.fetcher.finished():
                 replica.take_decided(messages.Decided(record), payload)
         except ProtocolError:  # It was listed wrongly, and will be listed again.
             follower.fetcher.clear()
-        self._petitioner.poll(replica, follower)
+        self._requester.poll(replica, follower)
         replica.poll(leaving)
-        self._petitioner.poll(replica, follower)
+        self._requester.poll(replica, follower)
         view = context.view
         if replica.round.attempts.finishing and context.ranked:
             follower.stop()
         elif context.attached:
             upstream = replica.upstream()
             follower.poll_as_member(view, upstream and view.members[upstream].address)
-        elif leaving and not (context.member or self._petitioner.admitting):
+        elif leaving and not (context.member or self._requester.admitting):
             follower.stop()
         else:
             follower.poll_as_learner(view, view.step)
         if follower.failure:
             self._lose_track(follower.failure, follower.refusal)
             return
-        fed = [p for p in context.peers.table.values() if p.stance.feed and context.peers.hears(p)]
+        fed = [p for p in context.peers.table.values() if p.state.feed and context.peers.hears(p)]
         feed_all(context, fed, replica.proposal)
         replica.warmer.learners(fed)
-        needed_index = min([view.index, *(peer.stance.index for peer in fed)])
-        fetching = any(peer.stance.listed > peer.stance.index for peer in fed)
+        needed_index = min([view.index, *(peer.state.index for peer in fed)])
+        fetching = any(peer.state.listed > peer.state.index for peer in fed)
         applied = self._delivery.applied if self._delivery else -1
         caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
         delivered = not self._delivery or self._delivery.current
-        self.beats.entering = self._petitioner.admitting
-        self.beats.poll(replica, follower, caught_up, leaving, delivered)
+        self.heartbeats.entering = self._requester.admitting
+        self.heartbeats.poll(replica, follower, caught_up, leaving, delivered)
         asides.send(context, replica)
         self._deliver(replica)
         if self._delivery and not self._delivery.current:
@@ -614,13 +616,13 @@ class Node:
             delivery.tests_links = False
             context.outputs.append(events.KeptPace())
         if delivery.member:
-            self._petitioner.admitting = False
+            self._requester.admitting = False
         waits = not context.member or (context.me.standby and not context.ranked)
         if waits and delivery.current and replica.office:
-            delivery.take_turn(self.beats.ready_learners(context.me.wanted_size))
+            delivery.take_turn(self.heartbeats.ready_learners(context.me.wanted_size))
         elif waits and delivery.current and context.trusts(replica.leader):
             leader = context.peer(replica.leader)
-            if leader.stance.index == context.view.index:
+            if leader.state.index == context.view.index:
                 delivery.take_turn(leader.gossip.turn)
 
     def _donors(self) -> tuple[str, ...]:
@@ -651,8 +653,8 @@ class Node:
     def _repair(self, failure: Failure) -> None:
         """A member keeps its place while its trainer pulls."""
         context = self.context
-        self._delivery, self._trainer.repairing, context.testimony = None, True, None
-        self._trainer.contribution, self._petitioner.admitting = None, False
+        self._delivery, self._trainer.repairing, context.root_report = None, True, None
+        self._trainer.contribution, self._requester.admitting = None, False
         context.outputs.append(
             events.Behind(failure.reason, context.run, self._donors(), failure.hopeless, True)
         )
@@ -674,5 +676,5 @@ class Node:
         context.outputs += map(Disconnect, context.peers.sweep())
         self.succession.call()
         self._send_motions()
-        if self.replica and (context.member or self._petitioner.admitting):
+        if self.replica and (context.member or self._requester.admitting):
             self._knocker.poll()

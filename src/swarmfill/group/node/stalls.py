@@ -107,7 +107,7 @@ class Stalls:
         if office and now - (self._undecided_since or now) > _STALL_S:
             return self._stopped("jury", office.undecided)
         # A voter sees for itself whether there is a majority.
-        told = informant.stance if informant and informant.stance.step <= view.step else None
+        told = informant.state if informant and informant.state.step <= view.step else None
         if told and told.stalled and not (context.voter and told.cause == "majority"):
             return Stalled(told.stalled, told.cause)
         waited_s = now - self._stepped_at - (0 if office else _STALL_S)

@@ -10,7 +10,7 @@ import msgspec
 from swarmfill.group.events import Cause, Stage, Stalled
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
-from swarmfill.group.members.chronicle import Departure, Reason
+from swarmfill.group.members.change_log import Departure, Reason
 from swarmfill.group.node.machine import Node
 from swarmfill.group.node.stalls import stranded
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD, Survivor
@@ -30,6 +30,8 @@ Credit = tuple[bytes, bool, int, bool, _Seniors, bool, str, bool, _Began, _Secon
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
+    """Scripts read its keys in `status --json`, so two fields keep their released names there."""
+
     name: str
     address: str
     region: str
@@ -37,9 +39,9 @@ class MemberStatus(msgspec.Struct, frozen=True):
     voter: bool
     lagging: bool
     """It missed the last step, this worker cannot hear it, or its trainer is overdue."""
-    juror: bool = True
+    proven_member: bool = msgspec.field(default=True, name="juror")
     """It has a say in what the state is."""
-    hidden: bool = False
+    undialable: bool = msgspec.field(default=False, name="hidden")
     """Some other member cannot dial it."""
     stable: bool = False
     standby: bool = False
@@ -111,12 +113,14 @@ class GroupStatus(msgspec.Struct, frozen=True):
 
     def survivor(self, held: tuple[int, bytes] | None) -> Survivor:
         held = held if self.run else None  # Without a view it cannot start a run.
-        jurors = [each.name for each in self.members if each.juror]
-        juror = self.member and self.name in jurors
-        hidden = any(each.hidden for each in self.members if each.name == self.name)
-        known = self.stall_cause, self.step, held, self.independent, hidden
-        seniority = jurors.index(self.name) if juror else math.inf
-        return Survivor(self.name, self.run, self.member, juror, *known, seniority, self.lineage)
+        proven_members = [each.name for each in self.members if each.proven_member]
+        proven_member = self.member and self.name in proven_members
+        undialable = any(each.undialable for each in self.members if each.name == self.name)
+        known = self.stall_cause, self.step, held, self.independent, undialable
+        seniority = proven_members.index(self.name) if proven_member else math.inf
+        return Survivor(
+            self.name, self.run, self.member, proven_member, *known, seniority, self.lineage
+        )
 
 
 def credit(node: Node, asker: str) -> Credit:
@@ -125,19 +129,26 @@ def credit(node: Node, asker: str) -> Credit:
     if view is None:
         return context.run, False, 1, True, (), False, "", False, None, (), None
     others = view.members.keys() - {asker}
-    jurors = others - {*view.unproven} or others
-    if view.hidden:  # Or a puller would wait for a second voice that it cannot reach.
-        jurors &= {context.me.name, *(view.witnesses(asker) or others)}
-    stopped = node.beats.stalls.current.cause not in ("", "founding")
-    juror = context.member and context.me.name in jurors
-    seniors = tuple((name, view.members[name].address) for name in view.jurors[:_SENIORS])
+    proven_members = others - {*view.unproven} or others
+    # Or a puller would wait for a second independent vote that it cannot reach.
+    if view.undialable:
+        proven_members &= {context.me.name, *(view.witnesses(asker) or others)}
+    stopped = node.heartbeats.stalls.current.cause not in ("", "founding")
+    proven_member = context.member and context.me.name in proven_members
+    seniors = tuple((name, view.members[name].address) for name in view.proven_members[:_SENIORS])
     lineage = context.lineage
-    compared = lineage.compared and context.testimony is not None
-    ended = node.beats.stalls.current.cause in STOPPED_FOR_GOOD
+    compared = lineage.compared and context.root_report is not None
+    ended = node.heartbeats.stalls.current.cause in STOPPED_FOR_GOOD
     began = (view.step, view.logged_root) if view.logged_root and not view.roots.parts else None
     known = stopped, seniors, compared, lineage.donor, ended, began, tuple(context.seconds)
     logged = (view.roots.step, view.roots.root, view.roots.by) if view.roots.root else None
-    return context.run, juror and not lineage.changed, max(len(jurors), 1), *known, logged
+    return (
+        context.run,
+        proven_member and not lineage.changed,
+        max(len(proven_members), 1),
+        *known,
+        logged,
+    )
 
 
 def describe(node: Node, traffic: Traffic) -> GroupStatus:
@@ -153,14 +164,14 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
             rank=context.topology.rank[name] if name in view.ranked else None,
             voter=name in view.voters,
             lagging=name in absent or not context.trusts(name) or context.lagging(name),
-            juror=name not in view.unproven,
-            hidden=name in view.hidden,
+            proven_member=name not in view.unproven,
+            undialable=name in view.undialable,
             stable=member.stable,
             standby=member.standby and name not in view.ranked,
         )
         for name, member in view.members.items()
     )
-    stall = node.beats.stalls.current
+    stall = node.heartbeats.stalls.current
     stall = _WAKING if not stall.reason and context.unconfirmed() else stall
     return GroupStatus(
         name=context.me.name,
@@ -183,12 +194,12 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         departures=node.departures.recent(context.clock.now),
         departure_counts=dict(node.departures.counts),
         link_bytes_per_s=context.link_times.rates_of(context.me.name),
-        idle_s=node.beats.stalls.idle_s,
+        idle_s=node.heartbeats.stalls.idle_s,
         single_point=_single_point(view),
         slow_links=tuple(view.slow_links),
         independent=context.proven and context.lineage.compared and not context.lineage.changed,
         formers=tuple(each.run.hex() for each in view.formers),
-        lineage=_descent(context.lineage) if context.testimony else None,
+        lineage=_descent(context.lineage) if context.root_report else None,
     )
 
 
@@ -199,7 +210,7 @@ def _descent(lineage: Lineage) -> Lineage | None:
 
 
 def _single_point(view: View) -> str:
-    leaders = [name for name in view.voters if name not in view.hidden]
+    leaders = [name for name in view.voters if name not in view.undialable]
     return leaders[0] if len(leaders) == 1 < len(view.members) else ""
 
 

@@ -17,7 +17,7 @@ from swarmfill.group.log.store import Entry
 from swarmfill.group.members.link_quality import Survey
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.members.warming import Warmer
-from swarmfill.group.messages import Decided, Offer, Part, Petition
+from swarmfill.group.messages import Decided, MembershipRequest, Offer, Part
 from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.pipeline import Pipeline
 
@@ -96,10 +96,10 @@ class Replica:
         if decided.record.index == self._context.view.index + 1:
             self._append(decided.record, payload, self._context.view_after(decided.record, payload))
 
-    def take_petition(self, petition: Petition) -> bool:
+    def take_request(self, request: MembershipRequest) -> bool:
         """False unless this worker leads."""
         if office := self._office():
-            office.petition(petition)
+            office.request(request)
         return office is not None
 
     def learn(self, head: bytes | None) -> bool:
@@ -131,12 +131,12 @@ class Replica:
             with contextlib.suppress(ProtocolError):
                 self.take_offer(bare, b"")
         for peer in context.peers.table.values():
-            stance = peer.stance
-            if stance.index == view.index:
-                agreement.observe(stance.ballot)
-            elif stance.index == view.index + 1 and self.learn(stance.head):
+            state = peer.state
+            if state.index == view.index:
+                agreement.observe(state.ballot)
+            elif state.index == view.index + 1 and self.learn(state.head):
                 return True
-            if peer.gossip.pace_s and stance.round == view.round:
+            if peer.gossip.pace_s and state.round == view.round:
                 self.round.pace_s = self.round.pace_s or peer.gossip.pace_s
         if not context.member:
             self.office = None

@@ -21,7 +21,8 @@ _AGAIN_S = 1.5
 
 
 def send(context: Context, replica: Replica) -> None:
-    """Call it after the replica and the beats, since it reads what they have sent in this poll."""
+    """Call it after the replica and the heartbeats, since it reads what they have sent in this
+    poll."""
     now = context.clock.now
     for output in context.outputs:
         if isinstance(output, Send) and isinstance(body := output.envelope.body, Ballots):
@@ -29,7 +30,7 @@ def send(context: Context, replica: Replica) -> None:
             context.peers.at(output.address).ballots = body if whole else None
     for peer in context.peers.table.values():
         if peer.gossip.taking and _is_held_up(context, peer):
-            needed = peer.ballots and peer.ballots.index > peer.stance.index
+            needed = peer.ballots and peer.ballots.index > peer.state.index
             news = peer.told.failed if peer.told else (), peer.ballots if needed else None
             told, told_at = peer.sent.get(Aside, (((), None), -math.inf))
             if news != told or (any(news) and now - told_at > _AGAIN_S):
@@ -38,9 +39,9 @@ def send(context: Context, replica: Replica) -> None:
 
 
 def receive(replica: Replica, peer: Peer, aside: Aside) -> None:
-    """It is no beat: an echo of it would say that the payload which it overtook was lost."""
-    if aside.at > peer.beat_at:
-        peer.stance = msgspec.structs.replace(peer.stance, failed=aside.failed)
+    """It is no heartbeat: an echo of it would say that the payload which it overtook was lost."""
+    if aside.at > peer.heartbeat_at:
+        peer.state = msgspec.structs.replace(peer.state, failed=aside.failed)
     if aside.ballots:
         replica.agreement.receive(peer, aside.ballots, b"")
 
@@ -52,6 +53,6 @@ def _is_on_a_step(context: Context, replica: Replica, ballots: Ballots) -> bool:
 
 
 def _is_held_up(context: Context, peer: Peer) -> bool:
-    """It is heard, and has echoed none of this worker's latest beats."""
+    """It is heard, and has echoed none of this worker's latest heartbeats."""
     overdue = context.clock.now - peer.echo > SILENCE_S + 2 * peer.rtt_s
     return overdue and context.is_member(peer) and context.peers.hears(peer)

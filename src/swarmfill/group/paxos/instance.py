@@ -102,7 +102,7 @@ class Paxos:
         return proposal.ballot >= self._promised
 
     def _counts(self, name: str, incarnation: int, message: Ballots) -> bool:
-        """An old instance gets no promise. Its sender learns the outcome from the beats."""
+        """An old instance gets no promise. Its sender learns the outcome from the heartbeats."""
         view = self._context.view
         return message.index == self._index and name in view.voters and view.has(name, incarnation)
 
@@ -110,7 +110,7 @@ class Paxos:
         context, leader = self._context, self.ballot[1]
         if leader == context.me.name:
             return not context.quorate()
-        return not (context.trusts(leader) and context.peer(leader).stance.quorate)
+        return not (context.trusts(leader) and context.peer(leader).state.quorate)
 
     def _answer_prepares(self, leaderless: bool) -> None:
         """A leader that still works keeps its place, so one deaf voter cannot unseat it."""

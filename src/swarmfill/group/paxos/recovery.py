@@ -29,7 +29,7 @@ class Survivor(NamedTuple):
     name: str
     run: str
     member: bool
-    juror: bool
+    proven_member: bool
     cause: Cause
     step: int
     """Of its last record."""
@@ -37,16 +37,16 @@ class Survivor(NamedTuple):
     """The step that its trainer holds verified, and that state's root as it is now."""
     independent: bool = False
     """Its copy has been compared with the group's, and its own `apply` has matched."""
-    hidden: bool = False
+    undialable: bool = False
     seniority: float = math.inf
-    """Its place among the jurors, with 0 for the longest-serving."""
+    """Its place among the proven members, with 0 for the longest-serving."""
     lineage: Lineage | None = None
     """How it came by its state. A stranded worker cannot say, and earlier releases did not."""
 
     @property
     def witness(self) -> bool:
         """Any other may only repeat its donor's flipped bit, or be misbuilt."""
-        return self.juror or self.independent
+        return self.proven_member or self.independent
 
 
 class Origin(NamedTuple):
@@ -65,7 +65,8 @@ class ChoiceNeeded(SwarmfillError):
     def __init__(self, question: str, advised: str | None) -> None:
         super().__init__(question)
         self.advised = advised
-        """A holder of the state that an audit would choose, if two voices back that state."""
+        """A holder of the state that an audit would choose, if two independent votes back that
+        state."""
 
 
 def require_stopped(survivors: Sequence[Survivor]) -> None:
@@ -115,42 +116,56 @@ def choose(survivors: Sequence[Survivor], wanted: str | None = None) -> Origin:
 
 def weigh(survivors: Sequence[Survivor], wanted: str | None = None) -> Origin:
     """The newest state, if it is beyond doubt. The same survivors always give the same origin."""
-    camps: dict[tuple[int, bytes], list[Survivor]] = {}
+    candidates: dict[tuple[int, bytes], list[Survivor]] = {}
     for each in sorted(survivors, key=_fitness):
         if each.held:
-            camps.setdefault(each.held, []).append(each)
-    wanted = wanted or camps[_best(camps)][0].name
+            candidates.setdefault(each.held, []).append(each)
+    wanted = wanted or candidates[_best(candidates)][0].name
     held = next((each.held for each in survivors if each.name == wanted), None)
     if held is None:
         raise SwarmfillError(f"{wanted} did not answer with a verified state. Nothing was changed.")
-    rivals = (camp for other, camp in camps.items() if other[0] == held[0] and other != held)
+    rivals = (
+        candidate
+        for other, candidate in candidates.items()
+        if other[0] == held[0] and other != held
+    )
     return Origin(
         wanted,
-        tuple(each.name for each in camps[held]),
-        tuple(each.name for camp in rivals for each in camp),
-        tuple(each.name for each in camps[held] if each.witness),
+        tuple(each.name for each in candidates[held]),
+        tuple(each.name for candidate in rivals for each in candidate),
+        tuple(each.name for each in candidates[held] if each.witness),
     )
 
 
 def _fitness(each: Survivor) -> tuple[int, bool, bool, str]:
-    """The origin is the new run's only juror, so whoever joins has to dial it."""
-    return -each.step, each.hidden or not each.witness, not each.juror, each.name
+    """The origin is the new run's only proven member, so whoever joins has to dial it."""
+    return -each.step, each.undialable or not each.witness, not each.proven_member, each.name
 
 
-def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
-    if not camps:
+def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
+    if not candidates:
         raise SwarmfillError(
             "None of the workers that answered holds a verified state. Give the address of a "
             "member or a standby, or found a new run from a checkpoint."
         )
 
-    step = max(each for each, _ in camps)
-    newest = [(each, root) for (at, root), camp in camps.items() if at == step for each in camp]
+    step = max(each for each, _ in candidates)
+    newest = [
+        (each, root)
+        for (at, root), candidate in candidates.items()
+        if at == step
+        for each in candidate
+    ]
     finding = roots.weigh(step, [_claim(step, *each) for each in newest])
-    # Whoever differs will be overwritten, so it takes two voices, and none may be left in doubt.
-    holders = camps.get((step, finding.root or b""), [])
+    # Whoever differs will be overwritten, so it takes two independent votes, and none may be left
+    # in doubt.
+    holders = candidates.get((step, finding.root or b""), [])
     lone = len(finding.authors) < 2 or not any(each.witness for each in holders)
-    shared = [at for (at, root), camp in camps.items() if len(camp) > 1 and root != finding.root]
+    shared = [
+        at
+        for (at, root), candidate in candidates.items()
+        if len(candidate) > 1 and root != finding.root
+    ]
     doubted = bool(finding.stopped) or step in shared or (lone and bool(shared))
     if finding.root is not None and not doubted:
         return step, finding.root
@@ -158,13 +173,18 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
         "differ, and none has a majority" if finding.contested else "cannot confirm the newest"
     )
     trouble = trouble if lone else "are those of different programs"
-    order = sorted(camps, key=lambda held: (-held[0], min(each.seniority for each in camps[held])))
-    listed = "; ".join(f"{', '.join(map(_label, camps[held]))} at step {held[0]}" for held in order)
+    order = sorted(
+        candidates, key=lambda held: (-held[0], min(each.seniority for each in candidates[held]))
+    )
+    listed = "; ".join(
+        f"{', '.join(map(_label, candidates[held]))} at step {held[0]}" for held in order
+    )
     advised = None if lone else holders[0].name
     advice = f" An audit would choose {advised}'s." if advised else ""
     raise ChoiceNeeded(
         f"The survivors' states {trouble}: {listed}. Within a step, the state of the "
-        f"longest-serving juror comes first.{advice} Choose one with `--from NAME`. Nothing was "
+        f"longest-serving proven member comes first.{advice} Choose one with `--from NAME`. "
+        "Nothing was "
         "changed.",
         advised,
     )
@@ -172,7 +192,7 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
 
 def _claim(step: int, each: Survivor, root: bytes) -> Claim:
     lineage = each.lineage or (Lineage() if each.witness else Lineage.of_copy(step))
-    return Claim(each.name, root, each.witness, lineage, {}, each.seniority, each.juror)
+    return Claim(each.name, root, each.witness, lineage, {}, each.seniority, each.proven_member)
 
 
 def _label(each: Survivor) -> str:

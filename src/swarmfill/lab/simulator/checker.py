@@ -14,7 +14,7 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.observed import Holder, Process, Scene
 from swarmfill.lab.simulator.part_checker import PartChecker
-from swarmfill.lab.simulator.spot_checker import SpotChecker
+from swarmfill.lab.simulator.scrub_checker import ScrubChecker
 from swarmfill.lab.simulator.truth import Run, Truth
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
@@ -47,13 +47,13 @@ class Checker:
         """Of each wrong state."""
         self._unchecked: dict[tuple[bytes | None, str, int], str] = {}
         """The gradients from wrong states that must not count, and why."""
-        self._spots = SpotChecker()
+        self._scrub_ranges = ScrubChecker()
         self._misled: set[Process] = set()
         """They have copied another program's state, and given no root since."""
         self._on_one_word: dict[Process, str] = {}
-        """Wrong copies that have yet to be compared with a second juror's."""
+        """Wrong copies that have yet to be compared with a second proven member's."""
         self._silent: dict[Process, tuple[bytes, int, model.Blocks]] = {}
-        """The right state of each silent juror from which another program has gone on."""
+        """The right state of each silent proven member from which another program has gone on."""
         self._dissents: dict[events.Dissent, tuple[int, model.Blocks]] = {}
         """The step and the state from which each was made."""
         self._verified: set[str] = set()
@@ -74,16 +74,16 @@ class Checker:
 
     def told(self, worker: Process, command: events.Command) -> None:
         """Promise 1: only a worker with the whole, right state asks to be admitted."""
-        if isinstance(command, events.Testimony) and worker in self._on_one_word:
+        if isinstance(command, events.RootReport) and worker in self._on_one_word:
             self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
-        if isinstance(command, events.Contribute | events.Testimony) and command.root:
+        if isinstance(command, events.Contribute | events.RootReport) and command.root:
             self.truth.pedigrees.gave(worker, command.step, command.root)
         if isinstance(command, events.Dissent):
             self._dissents[command] = worker.step, worker.state
         elif isinstance(command, events.Admit):
             self._check_state(worker, worker.life.run, worker.life.step, "1: asked for admission")
             self._verified.add(worker.name)
-        elif isinstance(command, events.Testimony) and command.root:
+        elif isinstance(command, events.RootReport) and command.root:
             self._misled.discard(worker)
         elif isinstance(command, events.Contribute) and command.payload and worker.life.member:
             gradients = self._gradients.setdefault((worker.name, command.step), [])
@@ -91,7 +91,7 @@ class Checker:
             offer = (worker.life.run, worker.name, command.step)
             self._offered.setdefault(offer, set()).add(command.root)
             self._unchecked.pop(offer, None)
-            self._spots.offered(offer, worker.state)
+            self._scrub_ranges.offered(offer, worker.state)
             if worker.corrupt and command.root != model.root_of(worker.state):
                 if model.WILD_PEAK <= command.peak < math.inf:
                     self._unchecked[offer] = "it was far out of line"
@@ -133,18 +133,21 @@ class Checker:
 
     def _may_ask_second(self, run: Run, worker: Process) -> bool:
         pulled = worker.pulled
-        return bool(pulled and len(pulled.witnesses) == 1 and self.truth.right_jurors(run))
+        return bool(pulled and len(pulled.witnesses) == 1 and self.truth.right_proven_members(run))
 
     def _check_second(self, worker: Process, what: str, disputes: bool) -> None:
-        """It passes for verified only if no right juror could be asked through its donor."""
+        """It passes for verified only if no right proven member could be asked through its
+        donor."""
         run, world = self.runs[worker.life.run or b""], self._world
         if disputes or run.knows(worker.step, worker.state):
             return
         if _began_from(run) and not world.troubled(worker.name):
             raise Violation(f"{what}, though the run remembers the root that it began from")
         donor = world.workers.get(worker.lineage.donor)
-        way = donor and not donor.lane.dead and self.truth.is_juror(run.view, donor)
-        seconds = [each.name for each in self.truth.right_jurors(run) if each.lineage.compared]
+        way = donor and not donor.lane.dead and self.truth.is_proven_member(run.view, donor)
+        seconds = [
+            each.name for each in self.truth.right_proven_members(run) if each.lineage.compared
+        ]
         if (
             way
             and seconds
@@ -166,16 +169,20 @@ class Checker:
             self.truth.confirmed(self.runs[outcome.run], outcome, checkpoint.state)
 
     def _is_from_another_program(self, run: Run, step: int, worker: Process) -> bool:
-        """Each wrong block is one that two workers computed, and a juror among them vouched for.
+        """Each wrong block is one that two workers computed, and a proven member among them vouched
+        for.
 
-        A pull asks only a few jurors about each, so the copy counts only after an audit or a turn.
+        A pull asks only a few proven members about each, so the copy counts only after an audit or
+        a turn.
         """
-        jurors = {name for view in run.views.values() if view.step == step for name in view.jurors}
+        proven_members = {
+            name for view in run.views.values() if view.step == step for name in view.proven_members
+        }
         replayed = {worker.name} if worker.erred else set()
         theirs = [
             blocks
             for (at, blocks), authors in self._wrong.items()
-            if at == step and len(authors | replayed) > 1 and authors & jurors
+            if at == step and len(authors | replayed) > 1 and authors & proven_members
         ]
         known = [*theirs, *filter(None, [run.states.get(step)])]
         return bool(theirs) and all(
@@ -209,7 +216,8 @@ class Checker:
             self.truth.excuse(what, run, run.view, winner, self.truth.can_speak)
 
     def stopped(self, worker: Process, error: NotReproducible) -> None:
-        """Only a wrong `apply` stops a worker, or a verdict, which has been judged already."""
+        """Only a wrong `apply` stops a worker, or an audit result, which has been judged
+        already."""
         run = self.runs[worker.life.run or b""]
         named = any(worker in each.named for each in self.runs.values())
         if worker.erred or run.tied or named:
@@ -308,7 +316,7 @@ class Checker:
         self._world.trace("group", _change(before, view))
         if view.proposer != before.proposer:
             self.truth.led_since = self._world.timeline.now
-        self._check_jury(run, before, record)
+        self._check_proven_members(run, before, record)
         if view.split and not run.tied:
             self.truth.split(run, [self._dissents[each] for each in view.split])
         if view.step > before.step:
@@ -318,8 +326,8 @@ class Checker:
             for name, member in view.members.items():
                 if before.members.get(name) != member and name not in self._verified:
                     raise Violation(f"promise 1: {name} was admitted before it was verified")
-        if self.calm and view.hidden:
-            raise Violation(f"{view.hidden[0]} can be dialled, and is taken for hidden")
+        if self.calm and view.undialable:
+            raise Violation(f"{view.undialable[0]} can be dialled, and is taken for undialable")
         if view.members and len(view.voters) % 2 == 0:
             raise Violation(f"record {view.index} names {len(view.voters)} voters")
 
@@ -341,21 +349,21 @@ class Checker:
         if self.calm:
             self._check_attendance(stepped)
 
-    def _check_jury(self, run: Run, before: View, record: Record) -> None:
+    def _check_proven_members(self, run: Run, before: View, record: Record) -> None:
         """One worker cannot ruin the run: the length stays, and an audit stops a wrong gradient."""
         truth, step, update = self.truth, before.step, record.update
         used = bits.unpack(update.contributors, len(before.slots)) if update else 0
-        if verdict := record.verdict:
-            state = model.state_of(verdict.root or b"")
+        if audit_result := record.audit_result:
+            state = model.state_of(audit_result.root or b"")
             if state and not ((step, state) in self._wrong or run.knows(step, state)):
                 raise Violation(f"a wrong step {step} that no fault explains won its audit")
-            truth.ruled(run, before, verdict)
+            truth.ruled(run, before, audit_result)
         names = [before.slots[rank] for rank in bits.ranks(used)]
-        if update and (agreed := self._spots.stepped(run, before, update, names)):
-            # Those that hold a state which gave the group's spot cannot be found by it.
+        if update and (agreed := self._scrub_ranges.stepped(run, before, update, names)):
+            # Those that hold a state which gave the group's scrub range cannot be found by it.
             self._misled -= {w for w in self._misled if w.name in names or w.state in agreed}
             if len(agreed) == 1 and not truth.copies(run):  # Nobody is left to call an audit.
-                truth.concede(f"a wrong state passed the spot of step {step}", Doubt.GONE)
+                truth.concede(f"a wrong state passed the scrub range of step {step}", Doubt.GONE)
                 truth.adopt(run, step, agreed.pop())
         for name in names:
             what = f"step {step + 1} uses a gradient from {name}'s wrong state"
@@ -381,7 +389,7 @@ class Checker:
             self._world.rebuild()
 
     def _expect_rescues(self, run: Run, step: int, silent: list[Process]) -> None:
-        """Of the first such step. A spot may show them an earlier one."""
+        """Of the first such step. A scrub range may show them an earlier one."""
         for worker in {*silent} - run.warned:
             self._silent[worker] = run.view.run, step, run.states[step]
         run.warned.update(silent)
@@ -425,7 +433,7 @@ def _change(before: View, view: View) -> str:
         ("ranks", before.slots, view.slots),
         ("voters", before.voters, view.voters),
         ("slow", before.slow, view.slow),
-        ("hidden", before.hidden, view.hidden),
+        ("undialable", before.undialable, view.undialable),
         ("resting", before.resting, view.resting),
     ):
         if old is not new and old != new:

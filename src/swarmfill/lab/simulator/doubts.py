@@ -19,9 +19,9 @@ class Doubt(enum.Enum):
     GONE = "no right copy was alive"
     ALONE = "only one worker had computed the right state"
     UNPROVEN = "no right copy's `apply` had ever matched"
-    PROGRAM = "two others agreed, and no right juror had served longer"
+    PROGRAM = "two others agreed, and no right proven member had served longer"
     UNHEARD = "the second right copy could not be heard in time"
-    SILENT = "two others agreed, and every right juror was as silent as a dead one"
+    SILENT = "two others agreed, and every right proven member was as silent as a dead one"
 
 
 def doubt(view: View, right: Side, heard: Side, wrong: Side, program: bool) -> Doubt | None:
@@ -36,18 +36,25 @@ def doubt(view: View, right: Side, heard: Side, wrong: Side, program: bool) -> D
 
 
 def _against(view: View, right: Side, wrong: Side, program: bool) -> Doubt | None:
-    if voices(right, wrong) < 2:
+    if independent_votes(right, wrong) < 2:
         return Doubt.ALONE
-    jurors = [] if view.acting else view.jurors
-    if not any(each.proven or each.name in jurors or each.matched == view.step for each in right):
+    proven_members = [] if view.acting else view.proven_members
+    if not any(
+        each.proven or each.name in proven_members or each.matched == view.step for each in right
+    ):
         return Doubt.UNPROVEN
     sides = {each.name: each in right for each in (*right, *wrong)}
-    senior_is_right = next((sides[name] for name in jurors if name in sides), False)
-    return Doubt.PROGRAM if program and voices(wrong, right) > 1 and not senior_is_right else None
+    senior_is_right = next((sides[name] for name in proven_members if name in sides), False)
+    return (
+        Doubt.PROGRAM
+        if program and independent_votes(wrong, right) > 1 and not senior_is_right
+        else None
+    )
 
 
-def voices(side: Side, other: Side) -> int:
-    """A copy that one juror gave after the sides were last compared only repeats that juror."""
+def independent_votes(side: Side, other: Side) -> int:
+    """A copy that one proven member gave after the sides were last compared only repeats that
+    proven member."""
     compared = max((each.matched for each in other), default=0)
     others = {each.name for each in other}
     repeats = {each for each in side if each.copied >= compared and each.donor not in others}

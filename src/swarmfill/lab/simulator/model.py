@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from swarmfill.group.events import EVERYTHING, TURN, Contribute, Flaw, Reduction, Spot
+from swarmfill.group.events import EVERYTHING, FULL_PASS, Contribute, Flaw, Reduction, ScrubRange
 from swarmfill.transfer.division import COMMON
 
 Blocks = tuple[int, ...]
@@ -141,16 +141,18 @@ def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | Non
     )
 
 
-def root_of(state: Blocks, spot: Spot = EVERYTHING) -> bytes:
+def root_of(state: Blocks, scrub_range: ScrubRange = EVERYTHING) -> bytes:
     """The blocks' checksums end to end, so that a root also checks each block."""
-    if spot != EVERYTHING:
-        state = tuple(block * covers(spot, place, len(state)) for place, block in enumerate(state))
+    if scrub_range != EVERYTHING:
+        state = tuple(
+            block * covers(scrub_range, place, len(state)) for place, block in enumerate(state)
+        )
     return struct.pack(f"={len(state)}Q", *state)
 
 
-def covers(spot: Spot, place: int, count: int) -> bool:
+def covers(scrub_range: ScrubRange, place: int, count: int) -> bool:
     """A block is one point of a turn, like a single wrong bit, which is the hardest to find."""
-    return any(start <= place * TURN // count < stop for start, stop in spot.runs())
+    return any(start <= place * FULL_PASS // count < stop for start, stop in scrub_range.runs())
 
 
 def state_of(root: bytes) -> Blocks:

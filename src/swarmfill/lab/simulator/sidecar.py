@@ -67,7 +67,7 @@ class Sidecar:
 
     @property
     def stalled(self) -> str:
-        return self.node.beats.stalls.current.reason
+        return self.node.heartbeats.stalls.current.reason
 
     def submit(self, command: events.Command) -> None:
         if isinstance(command, events.Freezing):
@@ -124,7 +124,7 @@ class Sidecar:
         began = time.thread_time()
         outputs = self.node.poll(self.now)
         self.deciding_s += time.thread_time() - began
-        if self.node.beats.stalls.current.cause == "majority":
+        if self.node.heartbeats.stalls.current.cause == "majority":
             self.lost_at = self._timeline.now
         self._world.checker.polled(self.node)
         for output in outputs:
@@ -142,7 +142,9 @@ class Sidecar:
         self.exchanger.pursue(self.node.exchange, self.node.early_exchange)
 
     def _notify(self, notice: events.Notice) -> None:
-        if not isinstance(notice, events.Stepped | events.Standing | events.Verdict | events.Roots):
+        if not isinstance(
+            notice, events.Stepped | events.Standing | events.AuditResult | events.Roots
+        ):
             self._world.trace(self.host.name, notice)
         if isinstance(notice, events.Left):
             self._world.checker.left(self.node)

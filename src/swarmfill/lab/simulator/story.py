@@ -22,7 +22,7 @@ _GAP_S = 3.0
 _IN_APPLY = 0.2
 """Of the flips, those that no worker can find by itself, which keep the votes tested."""
 _HANG_S = 100.0
-"""Longer than the group may wait for its only juror."""
+"""Longer than the group may wait for its only proven member."""
 _CLAIMS: tuple[Claim, ...] = ("", "", "", "exact", "exact", "exact", "own", "wrong")
 
 
@@ -288,28 +288,28 @@ class _Story:
             self._corrupt()
 
     def _flip_beside_newcomers(self) -> None:
-        """A juror's bit flips after they have copied it, and before they have a seat."""
+        """A proven member's bit flips after they have copied it, and before they have a seat."""
         world, chance = self._world, self._chance
-        jurors = [each for each in world.live() if each.training]
-        for worker in jurors[chance.choice((1, 2, len(jurors))) :]:
+        proven_members = [each for each in world.live() if each.training]
+        for worker in proven_members[chance.choice((1, 2, len(proven_members))) :]:
             world.leave(worker.name)
-        world.fault("the jurors", "are few")
+        world.fault("the proven members", "are few")
         joiners = [
             world.join(self.new_host(), standby=chance.random() < 0.2)
             for _ in range(chance.randint(1, 3))
         ]
         self._run_until(lambda: all(each.sidecar.donor.held for each in joiners))
-        if jurors:
-            self._corrupt(jurors[0])
+        if proven_members:
+            self._corrupt(proven_members[0])
 
     def _promote_in_repair(self) -> None:
-        """The promotion comes with the verdict against a standby, or during its repair."""
+        """The promotion comes with the audit result against a standby, or during its repair."""
         world = self._world
         standby = world.join(self.new_host(), standby=True)
         self._run_until(lambda: bool(standby.sidecar.donor.held))
         self._corrupt(standby)
         if self._chance.random() < 0.5:
-            standby.promoted_by = events.Verdict
+            standby.promoted_by = events.AuditResult
         else:
             self._run_until(lambda: not standby.sidecar.donor.held)
             standby.promote()

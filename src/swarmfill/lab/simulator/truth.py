@@ -12,10 +12,10 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from swarmfill.group import bits
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import AuditResult
 from swarmfill.group.log.records import Record, View
 from swarmfill.lab.simulator import model
-from swarmfill.lab.simulator.doubts import Doubt, doubt, voices
+from swarmfill.lab.simulator.doubts import Doubt, doubt, independent_votes
 from swarmfill.lab.simulator.observed import Process, Scene
 from swarmfill.lab.simulator.pedigree import Pedigrees
 from swarmfill.lab.simulator.violation import Violation
@@ -38,11 +38,11 @@ class Run:
     """Each state that was right until another won, with its step."""
     tied: bool = False
     named: set[Process] = field(default_factory=set)
-    """Those that a verdict has heard and ruled against."""
+    """Those that an audit result has heard and ruled against."""
     outvoted: set[tuple[int, model.Blocks]] = field(default_factory=set)
     """What they held then, with its step."""
     warned: set[Process] = field(default_factory=set)
-    """The silent jurors without which another program has taken a step."""
+    """The silent proven members without which another program has taken a step."""
 
     @property
     def view(self) -> View:
@@ -126,34 +126,42 @@ class Truth:
             self._wronged, self._extinct = None, wronged
         return [each for each in held if not each.corrupt]
 
-    def right_jurors(self, run: Run) -> list[Process]:
-        return [each for each in self.copies(run) if self.is_juror(run.view, each)]
+    def right_proven_members(self, run: Run) -> list[Process]:
+        return [each for each in self.copies(run) if self.is_proven_member(run.view, each)]
 
-    def ruled(self, run: Run, view: View, verdict: Verdict) -> None:
+    def ruled(self, run: Run, view: View, audit_result: AuditResult) -> None:
         """A step need not wait for a copy with no rank, unless some copy is given up by it."""
-        step, copies = verdict.step, self.copies(run)
-        named = [self._world.workers[name] for name in (*verdict.against, *verdict.outvoted)]
+        step, copies = audit_result.step, self.copies(run)
+        named = [
+            self._world.workers[name] for name in (*audit_result.against, *audit_result.outvoted)
+        ]
         run.named.update(named)
         run.outvoted.update((each.step, each.state) for each in named)
-        if verdict.root is None:
+        if audit_result.root is None:
             self.excuse(f"step {step} was declared a tie", run, view, None, self.can_speak)
             run.tied = True
             return
-        state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
+        state, what = (
+            model.state_of(audit_result.root),
+            f"a wrong state won the audit of step {step}",
+        )
         faultless = self._is_faultless(run, step, state)
         if not (self._wronged or faultless or run.is_right(step, state)):
-            jurors = (each for each in copies if each in named and self.is_juror(view, each))
-            self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
+            proven_members = (
+                each for each in copies if each in named and self.is_proven_member(view, each)
+            )
+            self._require_two(what, run, (step, state), [] if view.acting else [*proven_members])
         extinct, self._extinct = self._extinct, None
         if extinct and run.meet((step, state), extinct):
             self._wronged = None if run.is_right(step, state) else extinct
         elif self._is_right(run, step, state):
-            stopped = [each for each in named if each.name in verdict.against]
-            if verdict.sole and (flipped := [each for each in stopped if not each.defect]):
+            stopped = [each for each in named if each.name in audit_result.against]
+            if audit_result.sole and (flipped := [each for each in stopped if not each.defect]):
                 what = f"{flipped[0].name} is stopped, and not repaired"
                 wrong = flipped[0].step, flipped[0].state
-                # The juror gave the right root, so it is no rival even if a bit has flipped since.
-                self._doubt(what, run, view, wrong, self.can_speak, verdict.sole, flipped[:1])
+                # The proven member gave the right root, so it is no rival even if a bit has flipped
+                # since.
+                self._doubt(what, run, view, wrong, self.can_speak, audit_result.sole, flipped[:1])
         elif any(each in copies for each in named):
             self.excuse(what, run, view, (step, state), self.can_speak)
         elif not run.is_right(step, state):
@@ -161,17 +169,17 @@ class Truth:
         if not self._is_right(run, step, state) and not self._has_won(run, step, state):
             self._winners.append((step, state))
         self.adopt(run, step, state)
-        self.pedigrees.ruled(view.run, step, verdict.root)
+        self.pedigrees.ruled(view.run, step, audit_result.root)
 
     def seem_dead(
         self, run: Run, view: View, record: Record, wrong: tuple[int, model.Blocks]
     ) -> list[Process]:
-        """The right jurors, if the leader saw just what it would have seen had they died.
+        """The right proven members, if the leader saw just what it would have seen had they died.
 
-        That is so only if every right copy is cut off or paused, no right juror has given anything
-        for the step, and two others have each computed the `wrong` state.
+        That is so only if every right copy is cut off or paused, no right proven member has given
+        anything for the step, and two others have each computed the `wrong` state.
         """
-        if record.verdict or not record.update or len(self._authors(run, wrong)) < 2:
+        if record.audit_result or not record.update or len(self._authors(run, wrong)) < 2:
             return []
         absent = {view.slots[rank] for rank in bits.ranks(record.update.absent(len(view.slots)))}
         right = [each for each in self.copies(run) if self.has_spoken(view, each)]
@@ -189,7 +197,7 @@ class Truth:
     def confirmed(self, run: Run, pulled: Pulled, state: model.Blocks) -> None:
         """Several have vouched for a checkpoint, which must then not be one worker's flipped bit.
 
-        The run's own state is the exception, once a verdict has matched the copies with it.
+        The run's own state is the exception, once an audit result has matched the copies with it.
         """
         what = f"promise 3: {pulled.witnesses} confirmed a wrong step {pulled.step}"
         witnesses = [self._world.workers[name] for name in pulled.witnesses]
@@ -235,37 +243,42 @@ class Truth:
             self.adopt(run, step, state)
 
     def could_copy(self, run: Run, worker: Process, step: int, what: str) -> Doubt:
-        """Only jurors that it can dial vouch for a pull, and none that was seated after its pin."""
+        """Only proven members that it can dial vouch for a pull, and none that was seated after its
+        pin."""
         pinned = next((view for view in run.views.values() if view.step == step), run.view)
 
-        network, hidden = self._world.network, {*pinned.hidden, *run.view.hidden}
+        network, undialable = self._world.network, {*pinned.undialable, *run.view.undialable}
 
         def asked(view: View, each: Process) -> bool:
             # A wrong mark is no excuse.
-            reached = network.admits("" if each.name in hidden else worker.name, each.name)
+            reached = network.admits("" if each.name in undialable else worker.name, each.name)
             if (at := self._world.opened_at.get(each.name)) is not None:
-                reached &= each.name not in hidden and self._world.timeline.now - at > _WAY_S
-            return reached and self.is_juror(view, each) and self.is_juror(pinned, each)
+                reached &= each.name not in undialable and self._world.timeline.now - at > _WAY_S
+            return (
+                reached
+                and self.is_proven_member(view, each)
+                and self.is_proven_member(pinned, each)
+            )
 
         return self._doubt(what, run, run.view, (step, worker.state), asked)
 
     def can_speak(self, view: View, worker: Process) -> bool:
-        """A juror is waited for until it is dropped. Any other has to be within reach."""
-        if worker.name in view.ranked and self.is_juror(view, worker):
+        """A proven member is waited for until it is dropped. Any other has to be within reach."""
+        if worker.name in view.ranked and self.is_proven_member(view, worker):
             return True
         ready_s = self._world.timeline.now - max(worker.verified_at, worker.lost_at)
         following = worker.life.run == view.run and worker.node.view is not None
         return following and ready_s > _WAY_S and not self._world.troubled(worker.name)
 
     def has_spoken(self, view: View, worker: Process) -> bool:
-        """It is a juror, or has given its root of this step in time."""
+        """It is a proven member, or has given its root of this step in time."""
         step, at = worker.last_root
         at = max(at, self.led_since)
         given = step == view.step and self._world.timeline.now - at > _WAY_S
-        return self.can_speak(view, worker) and (given or self.is_juror(view, worker))
+        return self.can_speak(view, worker) and (given or self.is_proven_member(view, worker))
 
     @staticmethod
-    def is_juror(view: View, worker: Process) -> bool:
+    def is_proven_member(view: View, worker: Process) -> bool:
         incarnation = worker.node.context.me.incarnation
         return view.has(worker.name, incarnation) and worker.name not in view.unproven
 
@@ -338,7 +351,8 @@ class Truth:
         """The `last_rival` speaks for the wrong state if no worker that caused it still does."""
         right = self.copies(run)
         others = [w for w in self._world.workers.values() if w.state and w not in right]
-        # A mere copy of a wrong state is no second voice, unless that state is the run's by now.
+        # A mere copy of a wrong state is no second independent vote, unless that state is the run's
+        # by now.
         rivals = [
             each
             for each in others
@@ -352,7 +366,8 @@ class Truth:
             self._require_checked(what, wrong is None, speakers, heard, no_rival)
         program = bool(self._wronged) or any(len(self._authors(run, s)) > 1 for s in states)
         claims = ([*map(self.pedigrees.claimed, side)] for side in (rivals, right))
-        program &= voices(*claims) > 1  # The simulator's record must not add to the wrong side.
+        # The simulator's record must not add to the wrong side.
+        program &= independent_votes(*claims) > 1
         right_side, heard_side, wrong_side = (
             [*map(self.pedigrees.of, side)] for side in (right, speakers, rivals)
         )

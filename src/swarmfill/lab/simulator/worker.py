@@ -96,7 +96,7 @@ class Worker:
         self._wait = 0
         """Counts the effects, so that a late timeout wakes nothing."""
         self._receiving = False
-        self._hashed: dict[events.Spot, model.Blocks] = {}
+        self._hashed: dict[events.ScrubRange, model.Blocks] = {}
         """What a hash that runs beside the computing of the gradient has seen."""
         self._kept: tuple[model.Blocks, int] | None = None
         self.pulls: Pulls = Pulls(world, self)
@@ -136,11 +136,11 @@ class Worker:
     @property
     def proven(self) -> bool:
         """Its `apply` is right, and has been seen to give the bytes that another worker's gave."""
-        return self.life.credence.proven
+        return self.life.verification.proven
 
     @property
     def lineage(self) -> Lineage:
-        return self.life.credence.lineage
+        return self.life.verification.lineage
 
     @property
     def misbuilt(self) -> bool:
@@ -155,7 +155,7 @@ class Worker:
     @property
     def _is_struck(self) -> bool:
         """It gives up its state as a wrong one, and not merely as one that is out of date."""
-        strikes = self.life.credence.strikes
+        strikes = self.life.verification.strikes
         outdated = self._fell_behind and strikes == self._strikes_when_published
         return bool(strikes) and not (self.proven or outdated)
 
@@ -273,14 +273,14 @@ class Worker:
                 self._checkable &= self._world.job.guarded
                 self.state_reader.change(stepped, functools.partial(self._apply, stepped, parts))
                 return _BLOCKED
-            case effects.Publish(step=step, spot=spot):
+            case effects.Publish(step=step, scrub_range=scrub_range):
                 job = self._world.job
-                early = spot.width and job.hash_s > events.AUDIT_SHARE * job.step_s
-                self._hashed = {spot: self.state} if early else {}
+                early = scrub_range.width and job.hash_s > events.AUDIT_SHARE * job.step_s
+                self._hashed = {scrub_range: self.state} if early else {}
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
                 self.state_reader.publish(step)
-                self._strikes_when_published = self.life.credence.strikes
+                self._strikes_when_published = self.life.verification.strikes
                 self._checkable = job.guarded or (self._has_applied and self._is_small)
                 return bool(early)
             case effects.Withdraw():
@@ -303,9 +303,9 @@ class Worker:
                 self._kept = None
             case effects.Rescue():
                 self._world.checker.rescued(self)
-            case effects.Hash(fresh=fresh, spot=spot):
+            case effects.Hash(fresh=fresh, scrub_range=scrub_range):
                 hashed, self._hashed = {} if fresh else self._hashed, {}
-                return model.root_of(hashed.get(spot, self.state), spot)
+                return model.root_of(hashed.get(scrub_range, self.state), scrub_range)
             case effects.Seal() if self._world.job.guarded:
                 return self.sealing.seal()
             case effects.Inspect() if self._world.job.guarded:
@@ -381,7 +381,7 @@ class Worker:
     # The pipe to the sidecar.
 
     def tell(self, command: events.Command) -> None:
-        if isinstance(command, events.Contribute | events.Testimony) and command.root:
+        if isinstance(command, events.Contribute | events.RootReport) and command.root:
             self.last_root = (command.step, self._world.timeline.now)
         self._follows += isinstance(command, events.Follow)
         self._world.checker.told(self, command)

@@ -212,12 +212,15 @@ class World:
         self.run_until(settled, "liveness: the healed group did not get everyone training")
 
     def _open_ports(self) -> None:
-        """The operator does so only if no juror with the right state can be dialled by all."""
+        """The operator does so only if no proven member with the right state can be dialled by
+        all."""
         view, hosts, admits = self.checker.latest, self.network.hosts, self.network.admits
         if view is None or all(admits("", name) for name in hosts):
             return
         sound = (each for each in self.live() if each.sidecar.donor.held and not each.corrupt)
-        if not any(admits("", w.name) and self.checker.truth.is_juror(view, w) for w in sound):
+        if not any(
+            admits("", w.name) and self.checker.truth.is_proven_member(view, w) for w in sound
+        ):
             self.trace("operator", "opens every port")
             self.opened_at |= {name: self.timeline.now for name in hosts if not admits("", name)}
             hosts |= {name: dataclasses.replace(host, nat="") for name, host in hosts.items()}
@@ -264,13 +267,13 @@ class World:
     def _outran_recovery(self, worker: Worker) -> bool:
         """It says so, and is indeed more than two steps past the recovered one."""
         view, latest = worker.sidecar.node.view, self.checker.latest
-        if not (view and latest and worker.sidecar.node.beats.stalls.ahead_of_successor):
+        if not (view and latest and worker.sidecar.node.heartbeats.stalls.ahead_of_successor):
             return False
         return any(each.run == view.run and view.step > each.step + 2 for each in latest.formers)
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
-        if any(w.sidecar.node.context.testimony and not w.damaged for w in self.live()):
+        if any(w.sidecar.node.context.root_report and not w.damaged for w in self.live()):
             return False
         return all(each.sidecar.stalled for each in survivors)
 
@@ -317,7 +320,7 @@ class World:
     @staticmethod
     def _choose_unadvised(live: list[Worker]) -> str | None:
         """The operator takes a state that two have trained to, of several such the longest-serving
-        juror's, or else the one that most hold."""
+        proven member's, or else the one that most hold."""
         holders = [each for each in live if each.sidecar.donor.examine()]
         sound = [each for each in holders if each.defect != "apply"]
         trained = Counter(each.sidecar.donor.held for each in sound if each.proven)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from swarmfill.checkpoint.writers import beating
+from swarmfill.checkpoint.writers import heartbeating
 from swarmfill.net import files
 
 log = logging.getLogger(__name__)
@@ -134,9 +134,9 @@ def is_claimed(home: Path, stamp: Stamp) -> bool:
     return any(map(is_alive, home.glob(f"{_name_of(stamp)}*")))
 
 
-def is_alive(beat: Path) -> bool:
+def is_alive(heartbeat: Path) -> bool:
     """Whether a writer has lately touched that path. A wrong answer must cost only time."""
-    return time.time() - (touched_s(beat) or 0.0) < SILENCE_S
+    return time.time() - (touched_s(heartbeat) or 0.0) < SILENCE_S
 
 
 def remove(folders: Iterable[Path], home: Path) -> None:
@@ -168,7 +168,7 @@ def sync(folder: Path, names: Iterable[str]) -> None:
 def _holding(draft: Draft) -> Iterator[None]:
     with contextlib.suppress(FileNotFoundError):  # It may have been taken for dead already.
         (draft.root / _HELD).touch()
-    with beating(draft.root, SILENCE_S):
+    with heartbeating(draft.root, SILENCE_S):
         try:
             yield
         except Exception:

@@ -23,7 +23,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from swarmfill.checkpoint.writers import beating
+from swarmfill.checkpoint.writers import heartbeating
 from swarmfill.torch.integrations import folders, old_folders, spares
 from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
 from swarmfill.torch.integrations.manifest import MANIFEST, Manifest, files_in, manifest_of
@@ -125,7 +125,7 @@ class _Writer:
             while True:
                 self._await_turn()
                 try:
-                    with beating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                    with heartbeating(self._own, folders.SILENCE_S, lambda _: self._show()):
                         self._attempt(save)
                     return
                 except Exception:
@@ -133,7 +133,7 @@ class _Writer:
                         self._undo()
                         raise
                 finally:
-                    if self._marked:  # It may have woken since its last beat.
+                    if self._marked:  # It may have woken since its last heartbeat.
                         disturb_writers(self._target, but=self._own)
         finally:
             (self._own / _TURN).unlink(missing_ok=True)
@@ -254,7 +254,7 @@ class _Writer:
         with contextlib.suppress(OSError, _Disturbed):
             earlier = spares.whole(self._target) if self._marked else None
             if earlier and earlier != self._target:
-                with beating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                with heartbeating(self._own, folders.SILENCE_S, lambda _: self._show()):
                     self._give_way(earlier)
 
     def _give_way(self, earlier: Path | None) -> None:

@@ -246,9 +246,9 @@ class Join:
             yield from self._wait()
             if self.now - began > FIRST_ANSWER_S:
                 raise self._refusal(f"no member had a step to give within {FIRST_ANSWER_S:.0f} s")
-        return (yield from self._sounder(self._outline))
+        return (yield from self._pinger(self._outline))
 
-    def _sounder(self, outline: Outline) -> Task[Outline]:
+    def _pinger(self, outline: Outline) -> Task[Outline]:
         """Replaces a ruined outline with another member's, if a sound one comes soon."""
         if not (yield from outside(lambda: self._target.is_ruined(outline))):
             return outline

@@ -251,7 +251,7 @@ class Puller:
         return asking
 
     def description(self) -> Description:
-        """Waits for a juror's description of its latest step."""
+        """Waits for a proven member's description of its latest step."""
         drive = self._start(Describing, None, Calls(), 0)
         return unpack_description(drive.run(drive.join.awaited()).description)
 

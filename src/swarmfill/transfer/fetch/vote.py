@@ -1,4 +1,5 @@
-"""Has three jurors hash a state that is taken whole, and waits until the rule can judge. Pure.
+"""Has three proven members hash a state that is taken whole, and waits until the rule can judge.
+Pure.
 
 For a checkpoint one of them is the longest-serving. A worker has one vote, however often it is
 contacted. If the log comes to hold the step's root first, one ballot that has that root is enough.
@@ -19,7 +20,7 @@ from swarmfill.transfer.fetch.roster import Member, Roster
 PANEL = 3
 _SLOWEST_HASH_RATE = 200e6
 _SECOND_S = 3.0
-"""The least wait for a juror that is asked through another."""
+"""The least wait for a proven member that is asked through another."""
 
 
 def may_lead(roster: Roster, member: Member) -> bool:
@@ -31,29 +32,29 @@ def may_lead(roster: Roster, member: Member) -> bool:
 def shortage(roster: Roster, now: float) -> str:
     """Why no vote could be held yet."""
     voters, least = _voters(roster), _least(roster)
-    count = len(voters) if _is_free(roster) else len(roster.jurors)
+    count = len(voters) if _is_free(roster) else len(roster.proven_members)
     if count < least:
         return f"{count} of the {least} members needed can vouch for a step"
     return ""
 
 
 def _is_free(roster: Roster) -> bool:
-    """No juror is needed."""
+    """No proven member is needed."""
     stopped = roster.terms.salvage and all(each.stopped for each in roster.credits.values())
     return bool(roster.terms.authority or stopped)
 
 
 def _least(roster: Roster) -> int:
     """How many must agree. A member that is cut off knows of the others, and is not enough."""
-    return 1 if _is_free(roster) or roster.jury_size <= 1 else 2
+    return 1 if _is_free(roster) or roster.proven_count <= 1 else 2
 
 
 def _voters(roster: Roster) -> list[Member]:
-    """Those whose word counts. For a checkpoint, others back a lone juror."""
+    """Those whose word counts. For a checkpoint, others back a lone proven member."""
     members = [each for each in roster.open if each.whole and may_lead(roster, each)]
     if roster.terms.authority or (roster.terms.salvage and _least(roster) == 1):
         return members
-    names = roster.jurors
+    names = roster.proven_members
     return [each for each in members if each.name in names]
 
 
@@ -88,7 +89,8 @@ class Vote:
         self.roots: dict[int, bytes] = {}
         self.split = False
         self.insists = True
-        """A step that the jurors who cannot be dialled have left is given up for a later one."""
+        """A step that the proven members who cannot be dialled have left is given up for a later
+        one."""
         self._seconds: list[str] = []
         self._logged = b""
         self._authors: tuple[str, ...] = ()
@@ -103,8 +105,8 @@ class Vote:
         """The `backers` that do not merely repeat another, or those that the log names if more."""
         donors = {each.credit.donor for each in self._votes.values() if not each.credit.compared}
         finding = self._weigh(self._votes)
-        voices = (finding if finding.root == self.root else self._weigh(self.backers)).authors
-        heard = [*voices, *(n for n in self._seconds if n not in donors)]
+        authors = (finding if finding.root == self.root else self._weigh(self.backers)).authors
+        heard = [*authors, *(n for n in self._seconds if n not in donors)]
         is_logged = any(self._is_logged(self._votes[name]) for name in self.backers)
         return max(heard, [*self._authors] * is_logged, key=len)
 
@@ -152,7 +154,8 @@ class Vote:
         coming = len(votes) < PANEL and not roster.terms.authority and roster.hopeful(now)
         hashing_s = self._shape.nbytes / _SLOWEST_HASH_RATE * (self._first_s is None)
         over = not (pending or coming or unmet) or self._is_late(now, LAST_VOTE_S + hashing_s)
-        # One voice is enough only if no second can be expected, and never that of a mere backer.
+        # One independent vote is enough only if no second can be expected, and never that of a mere
+        # backer.
         due = [each.name for each in pending if self._is_due(each, now)]
         lone = bool(lead) and len(finding.authors) < 2 and (coming or due)
         opposed = senior in votes and senior not in lead
@@ -160,8 +163,14 @@ class Vote:
         enough = over or (votes and self._is_late(now, VOTE_WAIT_S) and not early)
         unasked = any(each.name not in votes for each in _voters(roster))
         if enough and opposed and unasked and not self._everybody:
-            return f"other jurors must say whether {senior} alone differs at step {self._step}"
-        juried = _is_free(roster) or self._least > 1 or any(name in roster.jurors for name in votes)
+            return (
+                f"other proven members must say whether {senior} alone differs at step {self._step}"
+            )
+        juried = (
+            _is_free(roster)
+            or self._least > 1
+            or any(name in roster.proven_members for name in votes)
+        )
         if enough and juried and len(lead) >= self._least and finding.root:
             if (trouble := self._hear_seconds(root, now)) is not None:
                 return trouble
@@ -195,20 +204,21 @@ class Vote:
         return bool(self._logged and (early or sealed)) and not terms.authority
 
     @property
-    def _hidden(self) -> set[str]:
-        """The longest-serving jurors that a checkpoint can ask only through its one witness."""
+    def _undialable(self) -> set[str]:
+        """The longest-serving proven members that a checkpoint can ask only through its one
+        witness."""
         return self._roster.seniors.keys() - self._roster.credits if self._least == 1 else set()
 
     def _hear_seconds(self, root: bytes, now: float) -> str | None:
         """None once the root may stand. Otherwise why it cannot, or empty while they are due."""
-        hidden, credits = self._hidden - self._votes.keys(), self._roster.credits.values()
-        said = [each for c in credits for each in c.seconds if each[0] in hidden]
+        undialable, credits = self._undialable - self._votes.keys(), self._roster.credits.values()
+        said = [each for c in credits for each in c.seconds if each[0] in undialable]
         roots = {name: theirs for name, step, theirs in said if step == self._step and theirs}
         self._seconds = [name for name, theirs in roots.items() if theirs == root]
-        if self._seconds and len(hidden) < PANEL:  # Else the senior may yet find a second.
+        if self._seconds and len(undialable) < PANEL:  # Else the senior may yet find a second.
             return None
         answered = {name for name, step, _ in said if step >= self._step}
-        if hidden - answered and not self._is_late(now, _SECOND_S):
+        if undialable - answered and not self._is_late(now, _SECOND_S):
             return ""
         senior = roots.get(self._senior, root)
         if self._seconds and (senior == root or [*roots.values()].count(senior) < 2):
@@ -217,10 +227,10 @@ class Vote:
             self.split, ayes, noes = True, 1 + len(self._seconds), len(roots) - len(self._seconds)
             return f"members disagree about step {self._step}, {ayes} against {noes}"
         left = self.insists and any(step > self._step for _, step, _ in said)
-        return f"the other jurors had left step {self._step}" if left else None
+        return f"the other proven members had left step {self._step}" if left else None
 
     def _weigh(self, names: Iterable[str]) -> Finding:
-        jurors, senior = self._roster.jurors, self._senior
+        proven_members, senior = self._roster.proven_members, self._senior
 
         def claim(name: str) -> Claim:
             ballot = self._votes[name]
@@ -231,22 +241,26 @@ class Vote:
             donor = "" if relayed else credit.donor
             lineage = Lineage() if credit.compared else Lineage.of_copy(self._step, donor)
             seniority = 0 if name == senior else math.inf
-            # A juror breaks a tie with those who only back it.
-            return Claim(name, ballot.root, True, lineage, {}, seniority, name in jurors)
+            # A proven member breaks a tie with those who only back it.
+            return Claim(name, ballot.root, True, lineage, {}, seniority, name in proven_members)
 
         return weigh(self._step, [*map(claim, names)])
 
     def _ask(self, now: float) -> list[Member]:
         """Has a full panel hash the step, of those who may still have it. Returns the pending."""
-        roster, jurors = self._roster, self._roster.jurors
+        roster, proven_members = self._roster, self._roster.proven_members
         voters = [each for each in _voters(roster) if each not in self._passed]
         voters.sort(
-            key=lambda m: (m not in self._asked, not self._is_due(m, now), m.name not in jurors)
+            key=lambda m: (
+                m not in self._asked,
+                not self._is_due(m, now),
+                m.name not in proven_members,
+            )
         )
         senior = self._senior
         voters.sort(key=lambda member: member.name != senior)
         size = PANEL + (self.split or bool(self._votes and self._is_late(now, VOTE_WAIT_S)))
-        seconded = bool(self._hidden)
+        seconded = bool(self._undialable)
         for member in [m for m in roster.open if m.whole] if self._everybody else voters[:size]:
             self._asked.setdefault(member, member in voters)
             member.ask(wire.Watch(self._shape.layout, (COMMON, WHOLE), self._step, seconded))

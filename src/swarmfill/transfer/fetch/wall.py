@@ -1,4 +1,5 @@
-"""How long a joiner has reached one juror and no other, as from outside that juror's NAT. Pure."""
+"""How long a joiner has reached one proven member and no other, as from outside that proven
+member's NAT. Pure."""
 
 from __future__ import annotations
 
@@ -14,7 +15,7 @@ class Wall:
 
     def __init__(self) -> None:
         self.stands = False
-        """The juror now vouches alone."""
+        """The proven member now vouches alone."""
         self._since = math.inf
         self._last = self._before = "", -math.inf
         """Who last vouched alone, and when. The second is of earlier pulls only."""
@@ -22,12 +23,12 @@ class Wall:
     def begin(self, now: float) -> None:
         self.stands, self._since, self._before = False, now, self._last
 
-    def watch(self, juror: str | None, now: float) -> None:
-        """`juror` answers, and no connection gets through to the others."""
-        if juror is None:
+    def watch(self, proven_member: str | None, now: float) -> None:
+        """`proven_member` answers, and no connection gets through to the others."""
+        if proven_member is None:
             self._since = now
-        elif juror == self._before[0] and now - self._before[1] < _FRESH_S:
+        elif proven_member == self._before[0] and now - self._before[1] < _FRESH_S:
             self._since = -math.inf
         self.stands = now - self._since > _WALLED_S
-        if juror and self.stands:
-            self._last = juror, now
+        if proven_member and self.stands:
+            self._last = proven_member, now

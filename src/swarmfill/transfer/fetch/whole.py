@@ -26,7 +26,7 @@ MAX_RETRIES = 6
 _MAX_MISSES = 40
 """Tries that end before any shard has come. Joiners that want the same room cause some."""
 _INSISTENCE = 3
-"""After so many tries, a checkpoint makes do with the one juror that it can dial."""
+"""After so many tries, a checkpoint makes do with the one proven member that it can dial."""
 _LAYOUTS = 2
 """After more, the layout is taken to change at every step."""
 _LONGEST_MARGIN_S = 2.5

@@ -30,14 +30,17 @@ class Witnessing(Join):
         self._roots: dict[int, dict[str, bytes]] = {}
 
     def roots(self, count: int) -> Task[tuple[int, list[bytes]]]:
-        """A step from `min_step` on, and its root from `count` jurors, or from all that answer."""
+        """A step from `min_step` on, and its root from `count` proven members, or from all that
+        answer."""
         roster, began, first_at = self.roster, self.now, None
         while True:
             yield from self._wait()
             # Every witness hashes the whole state, so no more are asked than needed.
-            waited_s, names = self.now - began, roster.jurors
-            jurors = [each for each in roster.open if each.whole and each.name in names]
-            for member in jurors[: count + int(waited_s / VOTE_WAIT_S) * (first_at is None)]:
+            waited_s, names = self.now - began, roster.proven_members
+            proven_members = [each for each in roster.open if each.whole and each.name in names]
+            for member in proven_members[
+                : count + int(waited_s / VOTE_WAIT_S) * (first_at is None)
+            ]:
                 if member.opened:
                     member.ask(wire.Watch(member.opened.layout, (COMMON, WHOLE)))
             if self._roots:
@@ -45,12 +48,14 @@ class Witnessing(Join):
                 roots = list(self._roots[step].values())
                 first_at = self.now if first_at is None else first_at
                 patience_s = VOTE_WAIT_S + 3 * (first_at - began)
-                wanted = min(count, max(roster.jury_size, len(jurors)))
+                wanted = min(count, max(roster.proven_count, len(proven_members)))
                 if len(roots) >= wanted or self.now - first_at > patience_s:
                     return step, roots[:count]
-            elif waited_s > FIRST_ANSWER_S or (waited_s > self._patience_s() and not jurors):
+            elif waited_s > FIRST_ANSWER_S or (
+                waited_s > self._patience_s() and not proven_members
+            ):
                 least = roster.terms.min_step
-                raise self._refusal(f"no juror vouched for step {least} or a later one")
+                raise self._refusal(f"no proven member vouched for step {least} or a later one")
 
     def _patience_s(self) -> float:
         """Short unless an answer is on its way, since the caller is deaf to audits meanwhile."""
@@ -65,10 +70,11 @@ class Witnessing(Join):
 
 
 class Describing(Join):
-    """Asks a juror for its description. It needs only ticks, so that nobody waits for it."""
+    """Asks a proven member for its description. It needs only ticks, so that nobody waits for
+    it."""
 
     describer: str | None = None
-    """The name of the only member to ask, if a juror will not do."""
+    """The name of the only member to ask, if a proven member will not do."""
 
     def __init__(
         self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
@@ -93,7 +99,7 @@ class Describing(Join):
             super().tick(now)
 
     def _may_describe(self, member: Member) -> bool:
-        return member.name in ((self.describer,) if self.describer else self.roster.jurors)
+        return member.name in ((self.describer,) if self.describer else self.roster.proven_members)
 
 
 class Fetching(Join):

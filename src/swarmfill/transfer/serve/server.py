@@ -289,7 +289,7 @@ class ShardServer:
             self._tell(ipc.Resize(pool.made.pool, pool.wanted))
 
     def _introduce(self, sessions: list[Session], now: float) -> None:
-        """Tells them what is new of the step, the pool and the jury."""
+        """Tells them what is new of the step, the pool and the proven members."""
         pool, published, cadence = self.orders.pool, self._published, self._cadence
         kept = self._kept(pool, now) if pool and sessions else ()
         age_s, period_s = now - cadence.began_at, statistics.median(cadence.lengths_s or [0.0])

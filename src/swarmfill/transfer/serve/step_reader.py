@@ -118,10 +118,10 @@ class Layouts:
                 known = self.latest = self._make(tensors, bool(own_store(capture)))
             return known
 
-    def resize(self, wish: ipc.Resize) -> None:
+    def resize(self, request: ipc.Resize) -> None:
         with self._lock:
-            if self.latest and self.latest.serial == wish.pool:
-                self.latest.resize(wish.slots)
+            if self.latest and self.latest.serial == request.pool:
+                self.latest.resize(request.slots)
 
     def close(self) -> None:
         if self.latest:

@@ -1,7 +1,8 @@
 """Names what differs between two workers' states, which the roots of an audit cannot.
 
-Each worker hears an audit's verdict while it still holds that step. If the verdict is split, those
-concerned hash each tensor and plain value, and the first few ranks send theirs to the others.
+Each worker hears an audit's audit result while it still holds that step. If the audit result is
+split, those concerned hash each tensor and plain value, and the first few ranks send theirs to the
+others.
 """
 
 from __future__ import annotations
@@ -15,7 +16,7 @@ import xxhash
 
 from swarmfill.bulk import blocks
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import AuditResult
 from swarmfill.state import codec
 from swarmfill.state.layout import Capture, State
 from swarmfill.state.store import Range
@@ -36,7 +37,7 @@ _BYTES = 8
 class Differences:
     def __init__(self, name: str) -> None:
         self._name = name
-        self._due: Verdict | None = None
+        self._due: AuditResult | None = None
         self._changed = threading.Condition()
         self._step = -1
         self._own: dict[str, bytes] = {}
@@ -45,7 +46,7 @@ class Differences:
         self._found = ""
 
     def note(self, news: object) -> None:
-        if not isinstance(news, Verdict):
+        if not isinstance(news, AuditResult):
             return
         # The repair of a state whose parts are logged is not worth a hash of all of it.
         if news.root is None or news.against or (news.outvoted and not news.parts):
@@ -53,12 +54,12 @@ class Differences:
 
     def take(self, state: State, step: int, rank: int | None) -> pipe.Fingerprints | None:
         """Call it while the state is whole at `step`. Gives what is to be sent."""
-        if not (verdict := self._due) or verdict.step > step:
+        if not (audit_result := self._due) or audit_result.step > step:
             return None
-        self._due, wrong = None, (*verdict.against, *verdict.outvoted)
-        asks = verdict.root is None or self._name in wrong
+        self._due, wrong = None, (*audit_result.against, *audit_result.outvoted)
+        asks = audit_result.root is None or self._name in wrong
         sends = rank is not None and rank < _SENDERS
-        if verdict.step < step or not (asks or sends):
+        if audit_result.step < step or not (asks or sends):
             return None
         try:
             own = _fingerprints(state.capture())
@@ -72,7 +73,7 @@ class Differences:
         return pipe.Fingerprints(step, b"".join(own.values()), wrong) if sends else None
 
     def hear(self, theirs: pipe.Fingerprints) -> None:
-        """From any thread. They may come before the verdict does."""
+        """From any thread. They may come before the audit result does."""
         with self._changed:
             self._theirs = [*self._theirs[-_SENDERS:], theirs]
             self._compare()

@@ -1,4 +1,5 @@
-"""Hashes the trainer's own state: on the spot if that is cheap, and else beside the training."""
+"""Hashes the trainer's own state: on the scrub range if that is cheap, and else beside the
+training."""
 
 from __future__ import annotations
 
@@ -12,7 +13,7 @@ import xxhash
 
 from swarmfill import shortage
 from swarmfill.bulk import blocks
-from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, SEAL_SHARE, TURN, Spot
+from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, FULL_PASS, SEAL_SHARE, ScrubRange
 from swarmfill.state.layout import Capture, Description, State, is_swapped
 from swarmfill.state.store import Range, Store, own_store
 from swarmfill.transfer import root_of
@@ -22,18 +23,19 @@ from swarmfill.transfer.store import store_of
 _ROW_BYTES = 32 << 20
 _MOST_ROWS = 512
 _THREAD_BYTES = 1 << 20
-_WIDE = TURN // 16
+_WIDE = FULL_PASS // 16
 
 
 class Hasher:
     def __init__(self) -> None:
         self._background = shortage.Pool(1, "swarmfill-hash")
-        self._running: dict[Spot, Future[bytes]] = {}
+        self._running: dict[ScrubRange, Future[bytes]] = {}
         """At most one."""
         self._setups_s: deque[float] = deque(maxlen=3)
         self._costs_s: deque[float] = deque(maxlen=3)
         self._wide_costs_s: deque[float] = deque(maxlen=3)
-        """A narrow spot that waits for a core looks very dear, and the next would be narrower."""
+        """A narrow scrub range that waits for a core looks very dear, and the next would be
+        narrower."""
         self._published_at, self._step_s = time.monotonic(), 0.0
 
     @property
@@ -43,10 +45,11 @@ class Hasher:
 
     @property
     def setup_s(self) -> float:
-        """What any spot costs, however narrow: walking the state, or waiting for a device."""
+        """What any scrub range costs, however narrow: walking the state, or waiting for a
+        device."""
         return min(self._setups_s) if len(self._setups_s) > 1 else 0.0
 
-    def published(self, capture: Capture, spot: Spot) -> bool:
+    def published(self, capture: Capture, scrub_range: ScrubRange) -> bool:
         """Says whether it has begun to hash. A cheap hash waits for the gradient, and so also
         covers the time spent computing it."""
         now = time.monotonic()
@@ -54,19 +57,21 @@ class Hasher:
         # A step counts by its length, so the quick ones of a replay do not make a hash seem dear.
         self._step_s = max(took_s, self._step_s - took_s)
         dear = min(self._costs_s, default=0.0) > AUDIT_SHARE * self._step_s
-        if early := bool(spot.width) and (dear or spot != EVERYTHING):
-            self.start(capture, spot)
+        if early := bool(scrub_range.width) and (dear or scrub_range != EVERYTHING):
+            self.start(capture, scrub_range)
         return early
 
-    def start(self, capture: Capture, spot: Spot = EVERYTHING) -> None:
-        if spot not in self._running:
+    def start(self, capture: Capture, scrub_range: ScrubRange = EVERYTHING) -> None:
+        if scrub_range not in self._running:
             self.drop()
-            self._running[spot] = self._background.submit(self._hash_beside, capture, spot)
+            self._running[scrub_range] = self._background.submit(
+                self._hash_beside, capture, scrub_range
+            )
 
-    def root(self, state: State, spot: Spot = EVERYTHING) -> bytes:
-        running = self._running.pop(spot, None)
+    def root(self, state: State, scrub_range: ScrubRange = EVERYTHING) -> bytes:
+        running = self._running.pop(scrub_range, None)
         self.drop()
-        return (running and running.result()) or self._hash(state.capture(), spot)
+        return (running and running.result()) or self._hash(state.capture(), scrub_range)
 
     def seal(self, state: State) -> bytes:
         """Empty if hashing at every step would be dear, or would have to wait for a device."""
@@ -84,26 +89,26 @@ class Hasher:
     def close(self) -> None:
         self._background.shutdown()
 
-    def _hash_beside(self, capture: Capture, spot: Spot) -> bytes:
+    def _hash_beside(self, capture: Capture, scrub_range: ScrubRange) -> bytes:
         """Empty if the loop had other values in the state meanwhile."""
-        root = b"" if is_swapped(capture) else self._hash(capture, spot)
+        root = b"" if is_swapped(capture) else self._hash(capture, scrub_range)
         return b"" if is_swapped(capture) else root
 
-    def _hash(self, capture: Capture, spot: Spot) -> bytes:
+    def _hash(self, capture: Capture, scrub_range: ScrubRange) -> bytes:
         began = time.monotonic()
         taken = _Taken(capture)
         setup_s = time.monotonic() - began
-        root = root_of(taken) if spot == EVERYTHING else taken.root_of(spot)
-        cost_s = setup_s + (time.monotonic() - began - setup_s) * TURN / spot.width
+        root = root_of(taken) if scrub_range == EVERYTHING else taken.root_of(scrub_range)
+        cost_s = setup_s + (time.monotonic() - began - setup_s) * FULL_PASS / scrub_range.width
         self._setups_s.append(setup_s)
         self._costs_s.append(cost_s)
-        if spot.width >= _WIDE or len(self._wide_costs_s) < 2:
+        if scrub_range.width >= _WIDE or len(self._wide_costs_s) < 2:
             self._wide_costs_s.append(cost_s)
         return root
 
 
 class _Taken:
-    """A capture that has done all of its work which does not depend on the spot."""
+    """A capture that has done all of its work which does not depend on the scrub range."""
 
     def __init__(self, capture: Capture) -> None:
         self._description, self._store = capture.describe(), store_of(capture)
@@ -121,23 +126,27 @@ class _Taken:
     def store(self) -> Store:
         return self._store
 
-    def root_of(self, spot: Spot) -> bytes:
+    def root_of(self, scrub_range: ScrubRange) -> bytes:
         """It covers the layout and the plain values too."""
         places, _, size = self._whole
-        wanted = [Range(places, start, stop - start) for start, stop in ranges(spot, size)]
-        threads = min(blocks.thread_count(size), 1 + size * spot.width // TURN // _THREAD_BYTES)
+        wanted = [Range(places, start, stop - start) for start, stop in ranges(scrub_range, size)]
+        threads = min(
+            blocks.thread_count(size), 1 + size * scrub_range.width // FULL_PASS // _THREAD_BYTES
+        )
         hashes = self._store.scan(wanted).run(threads) or ()
         return xxhash.xxh3_128_digest(b"".join((self._layout, self._description.values, *hashes)))
 
 
-def ranges(spot: Spot, size_bytes: int) -> Iterator[tuple[int, int]]:
-    """The state is laid out in rows, and a spot is the same columns of each.
+def ranges(scrub_range: ScrubRange, size_bytes: int) -> Iterator[tuple[int, int]]:
+    """The state is laid out in rows, and a scrub range is the same columns of each.
 
     So every step samples all of the state, and an `apply` that differs widely is found at once.
     """
     rows = min(max(size_bytes // _ROW_BYTES, 1), _MOST_ROWS)
     for row in range(rows):
-        for columns in spot.runs():
-            start, stop = ((row * TURN + each) * size_bytes // (rows * TURN) for each in columns)
+        for columns in scrub_range.runs():
+            start, stop = (
+                (row * FULL_PASS + each) * size_bytes // (rows * FULL_PASS) for each in columns
+            )
             if start < stop:
                 yield start, stop

@@ -1,7 +1,7 @@
 """Repairs the damaged parts of a sealed state, each from any copy that has its right root.
 
-It needs no verdict and no sound worker. The damaged worker goes on applying updates and serving its
-other parts meanwhile, so workers that are damaged in different parts repair each other.
+It needs no audit result and no sound worker. The damaged worker goes on applying updates and
+serving its other parts meanwhile, so workers that are damaged in different parts repair each other.
 See journal/part-repair.md.
 """
 

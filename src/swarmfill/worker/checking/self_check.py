@@ -37,7 +37,7 @@ class SelfCheck:
         self.is_sealed = False
         """It can be checked again at any moment, at little cost."""
         self.is_due = False
-        """It is sealed, and no verdict on this step has had it checked."""
+        """It is sealed, and no audit result on this step has had it checked."""
         self.is_beside = False
         """This step is being hashed beside the computing of its gradient."""
         self._early = False
@@ -112,7 +112,7 @@ class SelfCheck:
         self._early |= self._applied and not self.root
 
     def accepted(self, step: int) -> None:
-        """A verdict has logged the root that it has now."""
+        """An audit result has logged the root that it has now."""
         if self.changed:
             log.warning(_ACCEPTED, step)
             self._restless |= not self._spoiled

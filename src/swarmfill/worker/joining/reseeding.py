@@ -1,8 +1,8 @@
 """Keeps a standby's seeded state as recent as its weights.
 
 A standby runs no forward pass, so its own BatchNorm statistics stay those of the day it joined. It
-fetches a juror's now and then, and describes itself with those to joiners and checkpoints. It takes
-them on when it is promoted, unless the program changed its own before it called `wait`.
+fetches a proven member's now and then, and describes itself with those to joiners and checkpoints.
+It takes them on when it is promoted, unless the program changed its own before it called `wait`.
 """
 
 from __future__ import annotations
@@ -71,7 +71,7 @@ class Reseeder:
         """The standby's own seeded state, as it was last handed to the program."""
         self._chosen = False
         self.fetched = b""
-        """A juror's, if that differs from the standby's own."""
+        """A proven member's, if that differs from the standby's own."""
 
     def over(self, state: State, capture: Capture, step: int) -> Capture:
         """What to serve of this step. It never waits."""

@@ -1,4 +1,4 @@
-"""Publishes a worker's state, reports its root, and acts on the group's verdicts about it."""
+"""Publishes a worker's state, reports its root, and acts on the group's audit results about it."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ import msgspec
 
 from swarmfill.group import events
 from swarmfill.worker import effects
-from swarmfill.worker.checking import credence
+from swarmfill.worker.checking import verification
 from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
 from swarmfill.worker.saving.custody import Copy
 
@@ -18,8 +18,8 @@ _SUCCESSOR_S = 5.0
 UNHEARD_STEPS, _UNHEARD_S = 10, 10.0
 """A proposer that hears of a dispute holds an audit within two."""
 UNHEARD = (
-    "its state differs from a juror's, and the group trains on without hearing of that, as when "
-    "the proposer cannot be reached from here"
+    "its state differs from a proven member's, and the group trains on without hearing of that, "
+    "as when the proposer cannot be reached from here"
 )
 _PARTED = "Step {step} was taken without this worker by {names}, from another state than its own"
 _DAMAGED = (
@@ -38,11 +38,11 @@ class Auditing:
             yield from self._withhold()
             return
         life.custody.offered = Copy(life.run or b"", life.step, life.verified_step is not None)
-        spot = events.NOTHING if life.is_joining else life.spots.spot
-        spot = events.EVERYTHING if life.is_audited else spot
-        if life.check.is_sealed and spot == events.EVERYTHING:
-            spot = events.NOTHING
-        if (yield effects.Publish(life.step, spot)) and spot == events.EVERYTHING:
+        scrub_range = events.NOTHING if life.is_joining else life.scrubbing.scrub_range
+        scrub_range = events.EVERYTHING if life.is_audited else scrub_range
+        if life.check.is_sealed and scrub_range == events.EVERYTHING:
+            scrub_range = events.NOTHING
+        if (yield effects.Publish(life.step, scrub_range)) and scrub_range == events.EVERYTHING:
             life.check.began_hash()
 
     def inspect(self) -> Flow[None]:
@@ -76,12 +76,12 @@ class Auditing:
         return True
 
     @property
-    def _root_report(self) -> events.Testimony:
+    def _root_report(self) -> events.RootReport:
         """Until a standing says on whose word it was copied, its root could pass for a second."""
         life = self._life
-        own, root = life.credence, life.check.root if life.standing else b""
+        own, root = life.verification, life.check.root if life.standing else b""
         parts = life.check.parts if root else {}
-        return events.Testimony(life.step, root, own.proven, own.lineage, own.disputes, parts)
+        return events.RootReport(life.step, root, own.proven, own.lineage, own.disputes, parts)
 
     def report_root(self) -> Flow[None]:
         self._life.last_report = self._root_report
@@ -99,61 +99,65 @@ class Auditing:
             if standing.rank is None and told and told.disputes and told.step < life.step:
                 yield from self.report_root()
             return
-        hurried = life.is_joining and not (standing.sole_juror or life.credence.disputes)
+        hurried = life.is_joining and not (
+            standing.sole_proven_member or life.verification.disputes
+        )
         if standing.rank is None and (life.check.root or not hurried):
             yield from self.inspect() if life.check.is_sealed else life.check.hash()
             yield from self.repair_parts()
             if self._root_report != life.last_report:
                 yield from self.report_root()
         if standing.rank is None and standing.member and life.is_needed and life.check.changed:
-            # No trainer is left, so no verdict will come.
+            # No trainer is left, so no audit result will come.
             if not (yield from self._await_successor()):
                 life.custody.offered = None
-                raise credence.changed_at_rest(life.step, life.check.broken)
+                raise verification.changed_at_rest(life.step, life.check.broken)
             raise self.require_repair(life.step)
 
-    def take_verdict(self, verdict: events.Verdict) -> Flow[None]:
+    def take_audit_result(self, audit_result: events.AuditResult) -> Flow[None]:
         life = self._life
-        step = verdict.step
+        step = audit_result.step
         if life.is_joining:  # It has few tries, so the misbuilt cannot excuse each other for ever.
-            life.credence.heard(verdict)
+            life.verification.heard(audit_result)
         if not life.is_verified or step != life.step:
             return
         told = life.last_report
         if life.is_joining and not (told and told.root and told.step == step):
             # It has not heard this worker, so it can name only an earlier one of the same name.
-            verdict = msgspec.structs.replace(verdict, against=(), outvoted=())
-        disputed = life.credence.disputes
+            audit_result = msgspec.structs.replace(audit_result, against=(), outvoted=())
+        disputed = life.verification.disputes
         yield from self.inspect() if life.check.is_sealed else life.check.hash()
         yield from self.repair_parts(may_fetch=False)
         if life.check.needs_parts:  # It follows on, and fetches them when it has caught up.
             return
-        if life.check.root == verdict.root:
+        if life.check.root == audit_result.root:
             life.check.accepted(step)
-            life.credence.matched(step, life.has_trained, audit=True)
-            if not life.credence.strikes:
+            life.verification.matched(step, life.has_trained, audit=True)
+            if not life.verification.strikes:
                 yield from life.discard_old_state()
-            credence.name_the_stopped(verdict)
-        elif verdict.changed and life.name in verdict.against:
+            verification.name_the_stopped(audit_result)
+        elif audit_result.changed and life.name in audit_result.against:
             yield from self._await_successor()
-            raise credence.changed_beside_a_copy(step)
-        elif (remedy := (yield from self._choose_remedy(verdict))) is credence.Remedy.REPAIR:
-            shared = life.credence.lineage.donor in verdict.outvoted
+            raise verification.changed_beside_a_copy(step)
+        elif (
+            remedy := (yield from self._choose_remedy(audit_result))
+        ) is verification.Remedy.REPAIR:
+            shared = life.verification.lineage.donor in audit_result.outvoted
             reload = self.require_repair(step)
             reload.shared = shared
             raise reload
-        elif remedy is credence.Remedy.DISPUTE:
-            life.credence.disputes = True
-        if life.credence.disputes != disputed:
+        elif remedy is verification.Remedy.DISPUTE:
+            life.verification.disputes = True
+        if life.verification.disputes != disputed:
             yield from self.report_root()
 
-    def _choose_remedy(self, verdict: events.Verdict) -> Flow[credence.Remedy]:
+    def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.Remedy]:
         life = self._life
         standing = life.standing
-        if standing and standing.needed and life.name in verdict.against:
+        if standing and standing.needed and life.name in audit_result.against:
             yield from self._await_successor()
         missed = standing.senior_missed if standing else 0
-        return life.credence.remedy(verdict, life.rank is not None, missed)
+        return life.verification.remedy(audit_result, life.rank is not None, missed)
 
     def _await_successor(self) -> Flow[bool]:
         """It holds the only seat and a changed state, so it lets in whoever has the right one."""
@@ -186,7 +190,7 @@ class Auditing:
         file is the last state that they had no part in.
         """
         life = self._life
-        own, table = life.credence, life.table
+        own, table = life.verification, life.table
         root = table.root if table.step == life.step else stepped.root
         trains = life.is_verified and not (life.is_joining or life.standing_by)
         if root and trains and own.proven and own.confirmed and not stepped.used:
@@ -217,32 +221,32 @@ class Auditing:
         It gives way sooner to a root that two have computed than to one worker's.
         """
         life = self._life
-        if not (life.standing_by and life.is_verified and life.credence.disputes):
+        if not (life.standing_by and life.is_verified and life.verification.disputes):
             life.dispute = None
             return
         now = yield effects.Clock()
         step, since = life.dispute = life.dispute or (life.step, now)
         patience_s = _UNHEARD_S if len(stepped.contributors) > 1 else PATIENCE_S
         if now > since + patience_s and life.step > step + UNHEARD_STEPS:
-            life.credence.strike(UNHEARD)  # It was not outvoted, so a failed pull puts it back.
+            life.verification.strike(UNHEARD)  # It was not outvoted, so a failed pull puts it back.
             raise Reload(UNHEARD)
 
-    def compare_spot(self, stepped: events.Stepped) -> Flow[None]:
+    def compare_scrub_range(self, stepped: events.Stepped) -> Flow[None]:
         """Whoever differs asks for an audit. A join hashes no more than it must."""
         life = self._life
-        own = life.credence
+        own = life.verification
         if life.is_joining or not life.is_verified:
-            life.spots.skip()
+            life.scrubbing.skip()
             return
         before = own.proven, own.disputes
-        yield from life.spots.compare(
-            life.step, stepped.spot_root, life.has_applied, life.has_trained
+        yield from life.scrubbing.compare(
+            life.step, stepped.scrub_root, life.has_applied, life.has_trained
         )
         if own.disputes and not before[1] and own.proven and own.confirmed and not life.standing_by:
             if self._is_senior_to(stepped):
                 yield from self._rescue(stepped)
             if len(stepped.contributors) > 1:
-                yield from self._dissent(stepped, (yield from life.spots.root()))
+                yield from self._dissent(stepped, (yield from life.scrubbing.root()))
         if (own.proven, own.disputes) != before:
             yield from self.report_root()
         if own.proven and not own.disputes:

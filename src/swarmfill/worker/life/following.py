@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from swarmfill.errors import CredentialsError, HandedOver, JoinRefused, WorkerClosed
 from swarmfill.group import events
 from swarmfill.worker import effects
-from swarmfill.worker.checking import credence
-from swarmfill.worker.checking.spots import Spots
+from swarmfill.worker.checking import verification
+from swarmfill.worker.checking.scrubbing import Scrubbing
 from swarmfill.worker.life.auditing import Auditing
 from swarmfill.worker.life.state import HANDED_OVER, PATIENCE_S, Flow, LifeState, Reload
 from swarmfill.worker.saving.custody import Copy
@@ -60,26 +60,26 @@ class Following:
                         life.step,
                         Copy(news.run, life.step),
                     )
-                    life.credence.founded(life.step)
+                    life.verification.founded(life.step)
                     life.check.restart()
-                    life.spots = Spots(life.credence)
+                    life.scrubbing = Scrubbing(life.verification)
                 if life.standing_by and life.standing and life.standing.needed and not news.needed:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable
                 life.standing, life.run = news, news.run
                 life.elders = life.elders if news.rank is None else news.elders
-                life.credence.note(news)
+                life.verification.note(news)
                 if news.split:
-                    raise credence.split(news.split)
+                    raise verification.split(news.split)
                 if news.handover:
                     yield from self._hand_over(news, news.handover)
-            case events.Verdict(step=step, root=None):
+            case events.AuditResult(step=step, root=None):
                 if life.check.changed:
-                    raise credence.changed_at_rest(step, life.check.broken)
-                raise credence.tie(step)
-            case events.Verdict(step=step, root=bytes(root)):
+                    raise verification.changed_at_rest(step, life.check.broken)
+                raise verification.tie(step)
+            case events.AuditResult(step=step, root=bytes(root)):
                 life.table = life.table.after(step, root, news.by, news.parts)
-                yield from self._auditing.take_verdict(news)
+                yield from self._auditing.take_audit_result(news)
             case events.Roots(table=table):
                 life.table = table
             case events.Rejected(step=step) if step == life.fate.step and life.rank is not None:
@@ -137,20 +137,20 @@ class Following:
         if stepped.step != life.step + 1:
             raise Reload(f"update {stepped.step} arrived at step {life.step}")
         yield from self._auditing.limit_dispute(stepped)
-        if stepped.spot_root:
-            yield from self._auditing.compare_spot(stepped)
+        if stepped.scrub_root:
+            yield from self._auditing.compare_scrub_range(stepped)
         if life.check.is_due:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
         skipped = yield effects.Apply(stepped, scope)
         if stepped.contributors:
-            life.credence.idle_since = None
+            life.verification.idle_since = None
             life.trained_step = life.trained_step if skipped else stepped.step
         if life.step == life.fate.step and not life.fate.outcome:
             life.fate.outcome = stepped
         life.step = stepped.step
         yield from life.check.applied(seal=life.is_verified)
-        life.spots.stepped(stepped)
+        life.scrubbing.stepped(stepped)
         life.omissions.name_others(stepped)
         if life.is_verified:
             yield from self._auditing.publish()

@@ -58,7 +58,8 @@ class Joining:
         raise JoinRefused(str(trouble), state_changed=True)
 
     def _pull_as_joiner(self, trouble: Reload | None) -> Flow[None]:
-        """One that was outvoted together with its donor has to wait until that is a juror again."""
+        """One that was outvoted together with its donor has to wait until that is a proven member
+        again."""
         give_up_at = (yield effects.Clock()) + 2 * PATIENCE_S
         while True:
             try:
@@ -76,7 +77,9 @@ class Joining:
         while (left_s := end - (yield effects.Clock())) > 0:
             self._life.news += (news := (yield effects.Receive(left_s)))
             self._life.require_run()
-            if not news or not all(isinstance(n, events.Stepped | events.Verdict) for n in news):
+            if not news or not all(
+                isinstance(n, events.Stepped | events.AuditResult) for n in news
+            ):
                 return
 
     def pull(self, trouble: Reload | None) -> Flow[None]:
@@ -90,7 +93,7 @@ class Joining:
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
             yield effects.Tell(events.Reloading())
-        if standing and standing.needed and life.credence.strikes:
+        if standing and standing.needed and life.verification.strikes:
             yield from self._await_donor()
         sources, intact = (trouble.sources, trouble.intact) if trouble else ((), False)
         loaded = yield effects.Pull(life.run, sources, life.step, intact)
@@ -98,7 +101,7 @@ class Joining:
         self._require_going(loaded)
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
         life.trained_step = 0
-        life.credence.copied(life.step, loaded.witnesses)
+        life.verification.copied(life.step, loaded.witnesses)
         life.has_one_witness = len(loaded.witnesses) == 1
         if loaded.root is None:
             yield from self._pull_in_parts()
@@ -133,10 +136,10 @@ class Joining:
         # The last part may have come at this very step, so only a later audit proves `apply`.
         life.loaded, life.is_cleared = effects.Loaded(life.run or b"", life.step, None), True
         witnesses = life.table.by if checked.logged else checked.witnesses
-        life.credence.copied(life.step, witnesses, backed=not (checked.alone or checked.logged))
-        life.credence.note(life.standing)
+        life.verification.copied(life.step, witnesses, backed=not (checked.alone or checked.logged))
+        life.verification.note(life.standing)
         is_proof = checked.applied and life.trained_step == life.step
-        life.credence.matched(life.step, is_proof, audit=checked.logged)
+        life.verification.matched(life.step, is_proof, audit=checked.logged)
         life.has_one_witness = checked.alone and len(witnesses) == 1 and not checked.logged
         yield from self._verifying.accept_copy()
 
@@ -151,7 +154,7 @@ class Joining:
         life = self._life
         if admit and life.is_cleared:  # One last update is applied while the group votes.
             yield from self._following.take_up_to_update()
-            if life.backlog <= 1 and not (life.member or life.credence.disputes):
+            if life.backlog <= 1 and not (life.member or life.verification.disputes):
                 yield effects.Clock("replay")
                 yield from self.admit()
         while True:

@@ -129,7 +129,7 @@ class Repairing:
         # What its `apply` has made since its last load still proves that, once it has matched.
         loaded_step = min(life.loaded.step, life.step) if life.loaded else life.step
         life.loaded, life.is_verified = effects.Loaded(life.run or b"", loaded_step, None), True
-        life.credence.copied(life.step)
+        life.verification.copied(life.step)
         life.check.restart()
         life.forget_news()
         yield effects.Rejoin(life.run or b"", life.step, sources)

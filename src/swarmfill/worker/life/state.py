@@ -11,10 +11,10 @@ from swarmfill.errors import HandedOver
 from swarmfill.group import events
 from swarmfill.roots import Table
 from swarmfill.worker import effects
-from swarmfill.worker.checking import credence
+from swarmfill.worker.checking import verification
 from swarmfill.worker.checking.part_repair import PartRepair
+from swarmfill.worker.checking.scrubbing import Scrubbing
 from swarmfill.worker.checking.self_check import SelfCheck
-from swarmfill.worker.checking.spots import Spots
 from swarmfill.worker.life.phases import TRANSITIONS, Phase
 from swarmfill.worker.saving.custody import Copy, Custody
 from swarmfill.worker.training.omissions import Fate, Omissions
@@ -41,7 +41,7 @@ class Reload(Exception):
         self.intact = False
         """It was outvoted at its own step, and so may well be right but for one part."""
         self.shared = False
-        """So was the one juror that it had copied."""
+        """So was the one proven member that it had copied."""
         self.hopeless = bool(behind and behind.hopeless)
         self.has_slow_links = bool(
             behind and behind.hopeless and behind.sources and not behind.member
@@ -83,16 +83,16 @@ class LifeState:
         self.is_cleared = False
         """It passed a rolling check or an audit, so that an update needs no check of its own."""
         self.has_one_witness = False
-        """Its copy rests on one juror's word, and no second has been asked."""
+        """Its copy rests on one proven member's word, and no second has been asked."""
         self.check = SelfCheck()
         self.part_repair = PartRepair(self.check)
-        self.credence = credence.Credence(name, self.check)
+        self.verification = verification.VerificationStatus(name, self.check)
         self.table = Table()
-        """The logged roots, as of the last verdict that it has taken."""
+        """The logged roots, as of the last audit result that it has taken."""
         self.dispute: tuple[int, float] | None = None
         """The step and the time at which a standby's open dispute was first seen."""
-        self.spots = Spots(self.credence)
-        self.last_report: events.Testimony | None = None
+        self.scrubbing = Scrubbing(self.verification)
+        self.last_report: events.RootReport | None = None
         self.sources: tuple[str, ...] = ()
         self.omissions = Omissions(name)
         self.fate = Fate()
@@ -151,7 +151,8 @@ class LifeState:
 
     @property
     def is_needed(self) -> bool:
-        """There is no juror to compare with, and this copy is all that the group could have."""
+        """There is no proven member to compare with, and this copy is all that the group could
+        have."""
         return self.is_verified and bool(self.standing and self.standing.needed) and not self.news
 
     @property
@@ -164,14 +165,14 @@ class LifeState:
         return sum(isinstance(news, events.Stepped) for news in self.news)
 
     def discard_old_state(self) -> Flow[None]:
-        has_matched = self.credence.lineage.matched > (self.loaded.step if self.loaded else 0)
-        if not self.custody.awaits_proof or (has_matched and self.credence.confirmed):
+        has_matched = self.verification.lineage.matched > (self.loaded.step if self.loaded else 0)
+        if not self.custody.awaits_proof or (has_matched and self.verification.confirmed):
             yield from self.custody.discard()
 
     def require_run(self) -> None:
         """A worker that is being repaired takes no news, and would wait for donors for ever."""
         if (standing := self.latest_standing) and standing.split:
-            raise credence.split(standing.split)
+            raise verification.split(standing.split)
         if standing and standing.handover and standing.handover.stage is events.Stage.ENDED:
             raise HandedOver(
                 HANDED_OVER.format(step=standing.step, copy="had no copy of that step")
@@ -186,12 +187,12 @@ class LifeState:
         """The group's news is of a state that is given up. A promotion still holds."""
         self.is_promoted |= any(isinstance(news, effects.Promoted) for news in self.news)
         self.news.clear()
-        self.spots, self.dispute, self.table = Spots(self.credence), None, Table()
+        self.scrubbing, self.dispute, self.table = Scrubbing(self.verification), None, Table()
         self.part_repair = PartRepair(self.check)
 
     def count_mismatch(self, what: str, inherited: bool = False) -> Reload:
         self.custody.offered = None
-        self.credence.strike(what, inherited)
+        self.verification.strike(what, inherited)
         return Reload(what)
 
     def fall_behind(self, behind: events.Behind) -> Reload:
@@ -201,5 +202,5 @@ class LifeState:
             reload.replayable = bool(copy and behind.recovered_step == copy.step)
             # A recovered run may be at any step, and its operator has chosen whose state counts.
             self.run, self.step = behind.run, copy.step if copy and reload.replayable else 0
-            self.credence.proven &= reload.replayable
+            self.verification.proven &= reload.replayable
         return reload

@@ -54,7 +54,7 @@ class Training:
             yield from self._repairing.come_back(trouble, admit=False)
         if was_member and not life.member:
             log.warning("This worker was dropped, and asks to come back.")
-        if not (life.member or life.credence.disputes):
+        if not (life.member or life.verification.disputes):
             yield effects.Tell(events.Admit())
         return self._result(pulls) if self._place != before else None
 
@@ -113,7 +113,7 @@ class Training:
     def _send(self, contribution: events.Contribute) -> Flow[bool]:
         """Says whether its root answers an audit."""
         life = self._life
-        if life.credence.is_overruled and life.standing and life.standing.sole_juror:
+        if life.verification.is_overruled and life.standing and life.standing.sole_proven_member:
             raise self._auditing.require_repair(life.step)  # Too few are left to outvote it again.
         check = life.check
         if check.is_sealed:
@@ -124,26 +124,26 @@ class Training:
                 return life.is_audited
         elif life.is_audited:
             # A bit may have flipped after a hash that ran beside the computing of the gradient.
-            out_of_line = contribution.peak > life.spots.peak_limit
+            out_of_line = contribution.peak > life.scrubbing.peak_limit
             if out_of_line and check.is_beside:
                 yield from check.hash()
             yield from check.hash(again=True, fresh=out_of_line)
-        spot_root = b"" if life.is_audited else (yield from life.spots.root())
+        scrub_root = b"" if life.is_audited else (yield from life.scrubbing.root())
         # A sealed state is hashed anyway, so an audit costs it nothing more.
         hash_s, setup_s = (0.0, 0.0) if check.is_sealed else (yield effects.Cost())
-        unchecked = life.credence.is_unchecked(life.has_trained) and not life.is_audited
+        unchecked = life.verification.is_unchecked(life.has_trained) and not life.is_audited
         yield effects.Tell(
             msgspec.structs.replace(
                 contribution,
                 peak=math.inf if unchecked else contribution.peak,
                 root=check.root if life.is_audited else b"",
-                proven=life.credence.proven,
-                spot_root=spot_root,
+                proven=life.verification.proven,
+                scrub_root=scrub_root,
                 hash_s=hash_s,
                 setup_s=setup_s,
                 run=life.run,
                 applied=life.has_trained,
-                lineage=life.credence.lineage,
+                lineage=life.verification.lineage,
                 parts=check.parts,
             )
         )
@@ -162,7 +162,7 @@ class Training:
         yield from self._following.drain()
 
     def _ask_for_rank(self) -> Flow[None]:
-        yield effects.Tell(events.Alive(not self._life.credence.is_unchecked()))
+        yield effects.Tell(events.Alive(not self._life.verification.is_unchecked()))
 
     def _result(self, pulls: int) -> Commit:
         life = self._life

@@ -23,14 +23,14 @@ class Verifying:
     def verify(self) -> Flow[None]:
         """Compares the trainer's own arrays with the members', since equal steps prove nothing."""
         life = self._life
-        if life.credence.disputes:
-            yield from self._await_verdict()
+        if life.verification.disputes:
+            yield from self._await_audit_result()
         elif life.verified_step == life.step or life.is_cleared:
             return
         elif life.loaded and life.loaded.root and life.loaded.step == life.step:
             if (yield from life.check.whole_root()) != life.loaded.root:
                 raise life.count_mismatch("the state changed as it was loaded")
-            life.credence.matched(life.step, applied=False)
+            life.verification.matched(life.step, applied=False)
         elif not (life.is_needed or self._follows_the_log):
             yield from self._compare_replay()
         yield from self.accept_copy()
@@ -44,12 +44,12 @@ class Verifying:
             return False
         if table.step == life.step:
             return table.root == check.root
-        return life.credence.lineage.matched == table.step == life.step - 1
+        return life.verification.lineage.matched == table.step == life.step - 1
 
     def accept_copy(self) -> Flow[None]:
         life = self._life
         yield from life.check.seal()
-        doubted = life.has_one_witness and not (yield from self._second_juror_agrees())
+        doubted = life.has_one_witness and not (yield from self._second_proven_member_agrees())
         life.is_verified, life.verified_step, life.sources = True, life.step, ()
         yield from self._auditing.publish()
         yield effects.Tell(events.Applied(life.step))
@@ -57,14 +57,15 @@ class Verifying:
         if life.custody.kept and life.was_senior and not doubted:
             # The others may have gone on with another program, which only an update can show.
             life.custody.keep_until_proven()
-        elif (life.custody.kept or not life.credence.strikes) and not doubted:
+        elif (life.custody.kept or not life.verification.strikes) and not doubted:
             yield from life.discard_old_state()
-        if (doubted or life.is_joining) and life.credence.disputes:
-            yield from self._await_verdict()
+        if (doubted or life.is_joining) and life.verification.disputes:
+            yield from self._await_audit_result()
         yield effects.Clock("verify")
 
-    def _second_juror_agrees(self) -> Flow[bool]:
-        """True too if the group has no second juror. If one differs, only an audit can rule.
+    def _second_proven_member_agrees(self) -> Flow[bool]:
+        """True too if the group has no second proven member. If one differs, only an audit can
+        rule.
 
         No wait is long or fails, since this copy may have become the last.
         """
@@ -74,38 +75,39 @@ class Verifying:
         end = (yield effects.Clock()) + wait_s
         yield from life.listen(lambda: life.latest_standing is not None, end)
         if (latest := life.latest_standing) and latest.logged and latest.step == life.step:
-            life.credence.disputes = (yield from life.check.hash()) != latest.logged
-            return not life.credence.disputes
-        yield from self._ask_other_jurors(end)
+            life.verification.disputes = (yield from life.check.hash()) != latest.logged
+            return not life.verification.disputes
+        yield from self._ask_other_proven_members(end)
         if events.Stalled("") in life.news and not any(each.root for each in self._answers):
-            # The group has got together again, so a juror may now be within reach.
-            yield from self._ask_other_jurors(end := (yield effects.Clock()) + wait_s)
+            # The group has got together again, so a proven member may now be within reach.
+            yield from self._ask_other_proven_members(end := (yield effects.Clock()) + wait_s)
         if not (second := next((each for each in self._answers if each.root), None)):
-            return self._has_one_juror
+            return self._has_one_proven_member
         yield from life.listen(lambda: life.step + life.backlog >= second.step, end)
         if life.step + life.backlog < second.step:
             return False
         while life.step < second.step:
             yield from self._following.take(life.news.popleft())
         if (yield from life.check.whole_root(again=False)) == second.root:
-            life.credence.seconded(life.step, life.has_trained)
+            life.verification.seconded(life.step, life.has_trained)
         else:
-            life.credence.disputes = True
-        return not life.credence.disputes
+            life.verification.disputes = True
+        return not life.verification.disputes
 
-    def _ask_other_jurors(self, end: float) -> Flow[None]:
-        """A few jurors in turn, each once the last has declined or been silent for a while."""
+    def _ask_other_proven_members(self, end: float) -> Flow[None]:
+        """A few proven members in turn, each once the last has declined or been silent for a
+        while."""
         life = self._life
         asked, earlier = 0, len(self._answers)
 
         def is_settled() -> bool:
-            return self._has_one_juror or any(each.root for each in self._answers)
+            return self._has_one_proven_member or any(each.root for each in self._answers)
 
         def is_answered() -> bool:
             return is_settled() or len(self._answers) >= earlier + asked
 
         while asked < _WITNESSES and not is_settled():
-            yield effects.Tell(events.AskSecond(life.step, life.credence.lineage.donor, asked))
+            yield effects.Tell(events.AskSecond(life.step, life.verification.lineage.donor, asked))
             asked += 1
             next_at = (yield effects.Clock()) + _SECOND_S / _WITNESSES
             yield from life.listen(is_answered, min(next_at, end) if asked < _WITNESSES else end)
@@ -119,8 +121,8 @@ class Verifying:
         ]
 
     @property
-    def _has_one_juror(self) -> bool:
-        return bool((standing := self._life.latest_standing) and standing.sole_juror)
+    def _has_one_proven_member(self) -> bool:
+        return bool((standing := self._life.latest_standing) and standing.sole_proven_member)
 
     def _compare_replay(self) -> Flow[None]:
         life = self._life
@@ -131,19 +133,19 @@ class Verifying:
             step, roots = witnessed
             yield from self._following.reach(step)
             if life.step == step and (yield from life.check.whole_root()) in roots:
-                life.credence.matched(step, life.has_trained)
+                life.verification.matched(step, life.has_trained)
                 return
-        last = life.is_joining and life.credence.on_last_copy
-        if (life.has_one_witness or last) and not self._has_one_juror:
-            life.credence.disputes = True  # Its witnesses may be the ones that are misbuilt.
+        last = life.is_joining and life.verification.on_last_copy
+        if (life.has_one_witness or last) and not self._has_one_proven_member:
+            life.verification.disputes = True  # Its witnesses may be the ones that are misbuilt.
             return
         if not life.is_verified:
             raise life.count_mismatch(
                 f"replay gave other bytes than the members hold at step {life.step}"
             )
-        life.credence.disputes = True
+        life.verification.disputes = True
         yield from self._auditing.report_root()
-        yield from self._await_verdict()
+        yield from self._await_audit_result()
 
     def _fetch_roots(self, count: int) -> Flow[tuple[int, list[bytes]] | None]:
         """None once no witness is needed. It answers audits between tries, and may break a tie."""
@@ -161,19 +163,20 @@ class Verifying:
                     return None
                 if (yield effects.Clock()) > give_up_at:
                     raise
-            if life.credence.disputes:
-                yield from self._await_verdict()
+            if life.verification.disputes:
+                yield from self._await_audit_result()
                 return None
 
     @property
     def _has_passed_an_audit(self) -> bool:
-        """Since it was dropped. Jurors that it cannot dial still send it the records."""
-        life, own = self._life, self._life.credence
+        """Since it was dropped. Proven members that it cannot dial still send it the records."""
+        life, own = self._life, self._life.verification
         is_back = life.is_verified and not (life.is_joining or own.is_unchecked())
         return is_back and own.lineage.matched > life.repair_step
 
-    def _await_verdict(self) -> Flow[None]:
-        """A verified copy is not given up on what a few jurors say, but only after an audit.
+    def _await_audit_result(self) -> Flow[None]:
+        """A verified copy is not given up on what a few proven members say, but only after an
+        audit.
 
         One with a rank is heard only through its gradients, so it must go on to compute one.
         """
@@ -182,7 +185,7 @@ class Verifying:
         give_up_at = (yield effects.Clock()) + PATIENCE_S
 
         def is_over() -> bool:
-            return not life.credence.disputes or life.rank is not None
+            return not life.verification.disputes or life.rank is not None
 
         def has_news() -> bool:
             return is_over() or life.step > step

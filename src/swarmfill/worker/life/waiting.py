@@ -49,7 +49,7 @@ class Waiting:
         def may_ask() -> bool:
             started = bool(life.standing and life.standing.started)
             welcome = started and (life.stable or life.is_needed)
-            return welcome and not (life.member or life.credence.disputes)
+            return welcome and not (life.member or life.verification.disputes)
 
         yield from self._following.until(lambda: self._is_wanted() or may_ask())
         if not self._is_wanted():
@@ -64,5 +64,7 @@ class Waiting:
             vacancies = life.wanted_size - life.standing.members
             life.is_promoted |= vacancies > life.standing.shortfall_rank
         if life.stable:  # It has a rank if a run was recovered from it.
-            return life.rank is not None or (life.is_promoted and not life.credence.disputes)
-        return life.member or ((life.is_promoted or life.is_needed) and not life.credence.disputes)
+            return life.rank is not None or (life.is_promoted and not life.verification.disputes)
+        return life.member or (
+            (life.is_promoted or life.is_needed) and not life.verification.disputes
+        )

@@ -12,7 +12,7 @@ from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.ops import trust
-from swarmfill.ops.desk import Admin, OfTrainer
+from swarmfill.ops.admin import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
 

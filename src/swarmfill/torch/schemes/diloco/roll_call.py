@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmfill.data.lending import Report
-from swarmfill.outer.verdict import Claim
+from swarmfill.outer.screening import Claim
 from swarmfill.torch.schemes.local.stopwatch import NOISE_S, SLOWER, Stopwatch
 
 PERIOD_S = 1.0

@@ -23,7 +23,7 @@ from swarmfill.data.lending import Lender, staying
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer import buffers, momentum
 from swarmfill.outer.notes import notes_of
-from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, ceiling, judge
+from swarmfill.outer.screening import Memory, Offered, Screening, announce, ceiling, judge
 from swarmfill.torch import optim
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.member import Worker, sampler_entries
@@ -199,17 +199,17 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._call_roll(update, answers)
             self._tell_progress(update.step, False, answers, self._memory.held)
             return
-        verdict = judge(self._memory, 0, claims, update.absent, dealt=bool(self.sampler))
-        announce(verdict, f"Round {self._tally.rounds + 1}")
-        self._memory = verdict.memory.among(staying(update))
-        trained = bool(update.contributors) and not (verdict.put_off or verdict.void)
+        screening = judge(self._memory, 0, claims, update.absent, dealt=bool(self.sampler))
+        announce(screening, f"Round {self._tally.rounds + 1}")
+        self._memory = screening.memory.among(staying(update))
+        trained = bool(update.contributors) and not (screening.put_off or screening.void)
         self.skipped = not trained
         self._tell_progress(update.step, trained, answers, self._memory.held)
-        if verdict.put_off:
-            self._put_off(update, answers, verdict)
+        if screening.put_off:
+            self._put_off(update, answers, screening)
             return
         with self._lock:
-            self._end_round(update, answers, verdict)
+            self._end_round(update, answers, screening)
         if not (self._sync_thread or self._joining or update.partial):
             self._restart()  # A standby is ready at any moment.
             self._wind(self._step)
@@ -244,20 +244,22 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if self._sync_thread:
             self._sync_thread.called(answers)
 
-    def _put_off(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
+    def _put_off(self, update: Update, answers: Mapping[str, Answer], screening: Screening) -> None:
         if lender := self._lender:
             hung = {name for name, answer in answers.items() if answer.hung}
-            reports = {name: answers[name].report for name in verdict.held}
-            lender.settle(update, reports, ending=reports, hung=hung, held=verdict.held)
+            reports = {name: answers[name].report for name in screening.held}
+            lender.settle(update, reports, ending=reports, hung=hung, held=screening.held)
         if self._sync_thread:
-            self._sync_thread.put_off(verdict)
+            self._sync_thread.put_off(screening)
 
     def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
         memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
         checkers = memory.checkers(staying(update))
         lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
 
-    def _end_round(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
+    def _end_round(
+        self, update: Update, answers: Mapping[str, Answer], screening: Screening
+    ) -> None:
         tally = self._tally
         self._tally = _Tally(tally.rounds + 1, tally.steps + self._inner_steps)
         excused = {
@@ -266,22 +268,27 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
-        applied = not verdict.void and self._step_outer(update)
+        applied = not screening.void and self._step_outer(update)
         if applied and self._averaged.group is not None:
             senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
             buffers.advance(self.state.notes, ALL, self._vector.counts, senders)
-        if not (applied or verdict.void) and (spoiled or update.contributors):
+        if not (applied or screening.void) and (spoiled or update.contributors):
             log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
         if lender := self._lender:
             hung = {name for name, answer in answers.items() if answer.hung}
             reports = {name: answer.report for name, answer in answers.items()}
             failed = [*spoiled, *(() if applied else update.contributors)]
             lender.settle(
-                update, reports, ending=lender.holders, hung=hung, failed=failed, held=verdict.held
+                update,
+                reports,
+                ending=lender.holders,
+                hung=hung,
+                failed=failed,
+                held=screening.held,
             )
             self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
         if self._sync_thread:
-            self._sync_thread.ended(update.contributors, applied, verdict)
+            self._sync_thread.ended(update.contributors, applied, screening)
 
     def _step_outer(self, update: Update) -> bool:
         vector = self._vector
@@ -337,7 +344,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
     def _restrain(self, offer: Offer, limit: float) -> Offer:
         """A worker that is clipped has no say in the buffers or in the group's loss."""
         vector, size = self._vector, offer.offered.size if offer.offered else 0.0
-        if limit or self._core.name in buffers.strays(self.state.notes, ALL):
+        if limit or self._core.name in buffers.outliers(self.state.notes, ALL):
             vector.counts[:], offer = 0, offer._replace(muted=True)
         if 0 < limit < (offer.clipped_to or size):
             vector.set_loss(None)

@@ -14,7 +14,7 @@ from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
-from swarmfill.outer.verdict import Memory, Offered, Verdict
+from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
@@ -62,7 +62,7 @@ class End(NamedTuple):
 class PlainSyncThread(SyncThread):
     """`standing` reads the state.
 
-    `restrain` rewrites an offer's values as the last verdict asks, given its limit or 0.
+    `restrain` rewrites an offer's values as the last screening asks, given its limit or 0.
     """
 
     def __init__(
@@ -155,21 +155,24 @@ class PlainSyncThread(SyncThread):
                 self._finish(End())  # It was dropped, and its batches are others' by now.
             self._changed.notify_all()
 
-    def put_off(self, verdict: Verdict) -> None:
+    def put_off(self, screening: Screening) -> None:
         """Comes at the end of an `apply` that left the round open. The offer is sent again."""
         with self._changed:
-            self._round = self._round._replace(memory=verdict.memory)
-            self._renew |= self._history.renews_optimizer(verdict, self._core.name)
-            if self._core.name in verdict.held:
+            self._round = self._round._replace(memory=screening.memory)
+            self._renew |= self._history.renews_optimizer(screening, self._core.name)
+            if self._core.name in screening.held:
                 self._offer = Offer()
 
-    def ended(self, contributors: tuple[str, ...], applied: bool, verdict: Verdict) -> None:
+    def ended(self, contributors: tuple[str, ...], applied: bool, screening: Screening) -> None:
         """Comes at the end of a round's `apply`."""
         name = self._core.name
         with self._changed:
             if offered := self._offer.offered:
-                self._history.counted(0, offered.size, name in verdict.vouched)
-            renew, self._renew = self._history.renews_optimizer(verdict, name) or self._renew, False
+                self._history.counted(0, offered.size, name in screening.vouched)
+            renew, self._renew = (
+                self._history.renews_optimizer(screening, name) or self._renew,
+                False,
+            )
             self._round = self._standing()
             self._timetable.round_ended(time.monotonic())
             self._finish(End(contributors, applied and name in contributors, renew=renew))

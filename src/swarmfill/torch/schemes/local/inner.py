@@ -71,7 +71,7 @@ class Inner:
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
-        """Whether a verdict holds on all of the worker's ranks."""
+        """Whether a screening holds on all of the worker's ranks."""
         self.keep_scale()
 
     def step(

@@ -18,7 +18,7 @@ import torch
 from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
-from swarmfill.outer.verdict import History
+from swarmfill.outer.screening import History
 from swarmfill.torch.device import devices
 from swarmfill.torch.member import GaveUp
 from swarmfill.worker import api, notice

@@ -12,7 +12,7 @@ from swarmfill.outer import buffers
 from swarmfill.outer.header import Entry
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
-from swarmfill.outer.verdict import Claim, History, Offered
+from swarmfill.outer.screening import Claim, History, Offered
 from swarmfill.torch.schemes.streaming.synced import Copy, Offer, Synced
 
 
@@ -108,7 +108,7 @@ class Offers:
         if 0 < limit < (staged.clipped_to or offer.size):
             synced.clip(offer.rows, limit)
             staged.clipped_to = limit
-        muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
+        muted = held or name in buffers.outliers(synced.buffers, synced.windows.at(offer.sync))
         self.are_plain &= not muted
         moves = np.zeros_like(staged.moves) if muted else staged.moves
         buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)

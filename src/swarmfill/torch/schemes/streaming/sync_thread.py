@@ -237,8 +237,10 @@ class StreamingSyncThread(SyncThread):
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
-            wishes = [header.wish for header in outcome.headers.values() if header.wish]
-            self._syncs_after = self._fitting(statistics.median_low(wishes)) if wishes else None
+            requests = [
+                header.wanted_syncs for header in outcome.headers.values() if header.wanted_syncs
+            ]
+            self._syncs_after = self._fitting(statistics.median_low(requests)) if requests else None
             if put_off and (put_off.held or put_off.cleared or put_off.clipped):
                 self._pace.put_off(time.monotonic())
             for sync in outcome.syncs:
@@ -247,8 +249,8 @@ class StreamingSyncThread(SyncThread):
             if name in outcome.held:
                 self._staged.clear()
                 self._outsized = self._news.held = True
-            for verdict in outcome.verdicts:
-                self._news.renew |= self._history.renews_optimizer(verdict, name)
+            for screening in outcome.screenings:
+                self._news.renew |= self._history.renews_optimizer(screening, name)
             self._take_hand()
             self._news.finished |= outcome.finished
             self._changed.notify_all()
@@ -259,7 +261,7 @@ class StreamingSyncThread(SyncThread):
         staged = self._staged.pop(sync.number, None)
         if name in sync.counted:
             if offered := sync.counted[name].claim.offer:
-                self._history.counted(part, offered.size, name in sync.verdict.vouched)
+                self._history.counted(part, offered.size, name in sync.screening.vouched)
             # If the trainer has started again since the offer was made, its new copy has none.
             offer = staged.offer if staged and not staged.clipped_to else None
             self._news.shifts[part] = offer.shift if offer else None
@@ -312,24 +314,29 @@ class StreamingSyncThread(SyncThread):
             sendable = pace.near and self._is_leased() and self._core.ranked
             syncs = range(self._news.syncs, self._news.syncs + pace.syncs)
             copies = {sync: self._staged.get(sync) if sendable else None for sync in syncs}
-            wish = pace.sending(time.monotonic(), self._steps_left(len(syncs)))
+            wanted_syncs = pace.sending(time.monotonic(), self._steps_left(len(syncs)))
             is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
             sync_s = pace.period_s if is_hidden else 0.0
         header, rows, weight = self._with_offers(header, copies, resting)
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
-            wish = None if resting or wish is None else self._fitting(wish)
+            wanted_syncs = None if resting or wanted_syncs is None else self._fitting(wanted_syncs)
             if pace.is_pipelined:
-                header, wish = header._replace(wish=wish or 0), self._syncs_after
-            expected = wish if wish and rows is not None and self.share[1] > 1 else 0
+                header, wanted_syncs = (
+                    header._replace(wanted_syncs=wanted_syncs or 0),
+                    self._syncs_after,
+                )
+            expected = (
+                wanted_syncs if wanted_syncs and rows is not None and self.share[1] > 1 else 0
+            )
             following = range(syncs.stop, syncs.stop + expected)
             self._early.expect(self._core.step + 1, following, expected * sync_s)
         return functools.partial(
             self._core.commit,
             *(rows, weight or NO_WEIGHT),
             note=msgspec.msgpack.encode(header),
-            next_length=wish and wish * self._synced.offer_bytes,
+            next_length=wanted_syncs and wanted_syncs * self._synced.offer_bytes,
             period_s=len(syncs) * sync_s,
         )
 
@@ -362,7 +369,7 @@ class StreamingSyncThread(SyncThread):
         return min(max(syncs, 1), self._schedule.most_syncs(self._synced.offer_bytes))
 
     def _take_length(self) -> None:
-        """The group's last step has fixed that of the next, as the median of the wishes."""
+        """The group's last step has fixed that of the next, as the median of the requests."""
         with self._changed:
             self._pace.syncs = max((self._core.next_length or 0) // self._synced.offer_bytes, 1)
             self._synced.syncs_in_step = self._pace.syncs
@@ -403,7 +410,7 @@ class StreamingSyncThread(SyncThread):
 
 
 def _with_trainer(entry: Entry, header: Header, due: bool, resting: bool) -> Entry:
-    """Adds to the entry's claim what the verdict must know about the trainer."""
+    """Adds to the entry's claim what the screening must know about the trainer."""
     offer = entry.claim.offer
     idle = header.idle and not (offer and offer.steps)
     coming = not (due or header.hung or resting)

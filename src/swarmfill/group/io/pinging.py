@@ -25,7 +25,7 @@ class Pong(Message, frozen=True):
     """When the ping arrived, by the clock of the worker that answers."""
 
 
-class Sounder:
+class Pinger:
     """Pure. A delay counts from the least that it has seen, so the clocks need not agree."""
 
     def __init__(self) -> None:

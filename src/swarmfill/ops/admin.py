@@ -138,7 +138,7 @@ class Admin:
         while True:
             await asyncio.sleep(_DEPOSIT_S)
             group = self._group.status()
-            if any(each.hidden for each in group.members if each.name == group.name):
+            if any(each.undialable for each in group.members if each.name == group.name):
                 proposer = [each.address for each in group.members if each.name == group.proposer]
                 deposit = wire.AskReports(self._report(group))
                 await wire.ask_all(proposer, self._credentials, deposit, wire.Reports)

@@ -90,7 +90,7 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
         )
     for name in sorted(before.slow_links.keys() - after.slow_links.keys() & after.ranked.keys()):
         log.info("The link of %s keeps up again, at step %d.", name, after.step)
-    for name in sorted({*record.hidden}.difference(before.hidden)):
+    for name in sorted({*record.undialable}.difference(before.undialable)):
         log.log(
             logging.WARNING if name == me else logging.INFO,
             "Some members cannot dial %s at %s. It trains over the links that it opens, but does "

@@ -1,11 +1,11 @@
 """Which offers are too large to count, under either DiLoCo. See journal/wrong-rates.md.
 
-A size cannot tell a faulty worker from a rare sample, so a verdict throws away no dealt batch and
+A size cannot tell a faulty worker from a rare sample, so a screening throws away no dealt batch and
 no worker. The outsized offer stays out, and a worker that has been in line trains on its batches.
 If that one's offer is as large, the data caused it, and it counts in full. Without a sampler no
 other worker has those batches, so the offer is clipped to the usual size, and counts as that.
 
-Everything here is a function of the workers' notes and of `Memory`, so all reach one verdict.
+Everything here is a function of the workers' notes and of `Memory`, so all reach one screening.
 """
 
 from __future__ import annotations
@@ -148,7 +148,7 @@ class Memory(NamedTuple):
         return Checkers((), {name for name, rank in ranks.items() if rank == best})
 
 
-class Verdict(NamedTuple):
+class Screening(NamedTuple):
     memory: Memory
     put_off: bool = False
     """The sum is not applied, and the workers send their offers again."""
@@ -172,7 +172,7 @@ def judge(
     claims: Mapping[str, Claim],
     absent: Collection[str] = (),
     dealt: bool = True,
-) -> Verdict:
+) -> Screening:
     """Of one part's sync. `claims` has each trainer that answered, and `absent` the others.
 
     The batches are `dealt` if the run has a sampler.
@@ -182,7 +182,7 @@ def judge(
     voters = {name: claim for name, claim in claims.items() if not claim.idle}
     voters |= dict.fromkeys(absent, Claim())
     if _lacks_voters(memory, voters):
-        return Verdict(memory, put_off=True)
+        return Screening(memory, put_off=True)
     crowd = max([len(voters), *(each.crowd for each in memory.standings.values() if each.held)])
     # Those that have left still vote on the held, whom their going would make a majority.
     gone = {f" {at}": Claim() for at in range(crowd - len(voters))}
@@ -234,12 +234,12 @@ def judge(
         changed = {name: standings[name] for name in offers if name in held or name in spoilers}
         changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
-        return Verdict(after, True, held, (), named, tuple(cleared), clipped)
+        return Screening(after, True, held, (), named, tuple(cleared), clipped)
     medians = list(memory.medians)
     medians[part] = statistics.median_low(sound) if sound else medians[part]
     after = Memory(tuple(medians), standings)
     void = bool(clipped) and all(name in clipped for name in offers)
-    return Verdict(after, False, held, vouched, named, tuple(cleared), clipped, void)
+    return Screening(after, False, held, vouched, named, tuple(cleared), clipped, void)
 
 
 def ceiling(sizes: NDArray[np.floating], limit: float) -> float:
@@ -254,17 +254,17 @@ def ceiling(sizes: NDArray[np.floating], limit: float) -> float:
     return math.sqrt(max(shares[over[0]], 0)) if len(over) else math.inf
 
 
-def announce(verdict: Verdict, when: str) -> None:
+def announce(screening: Screening, when: str) -> None:
     """`when` names the sync or the round."""
-    if verdict.named:
+    if screening.named:
         log.warning(
             "%s held back %s, for an offer of at least %.3g times the usual size. Such a worker "
             "starts again from the group's weights, and counts in full once its offers are in "
             "line. If it stays out, check its learning rate, its data and its hardware.",
-            *(when, ", ".join(sorted(verdict.named)), min(verdict.named.values())),
+            *(when, ", ".join(sorted(screening.named)), min(screening.named.values())),
         )
-    if verdict.cleared:
-        log.info("%s: the offers of %s are in line again.", when, ", ".join(verdict.cleared))
+    if screening.cleared:
+        log.info("%s: the offers of %s are in line again.", when, ", ".join(screening.cleared))
 
 
 def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
@@ -352,14 +352,14 @@ class History:
         """The next offer holds this one's rounding error, and what a momentum adds to it."""
         self._vouched[part] = size if vouched else 0.0
 
-    def renews_optimizer(self, verdict: Verdict, name: str) -> bool:
+    def renews_optimizer(self, screening: Screening, name: str) -> bool:
         """At the first, second, fourth and so on of a spell of outsized offers.
 
         A fault may have spoiled the optimizer. But some, such as Adagrad, take their largest steps
         when they are new, and come into line only if they are left alone.
         """
-        if not verdict.memory.holds(name, self.life):
+        if not screening.memory.holds(name, self.life):
             self._strikes = 0
-        struck = name in verdict.held or (name in verdict.clipped and not verdict.put_off)
+        struck = name in screening.held or (name in screening.clipped and not screening.put_off)
         self._strikes += struck
         return struck and self._strikes.bit_count() == 1

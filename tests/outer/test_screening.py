@@ -1,4 +1,4 @@
-"""The verdict on the offers' sizes, with no group and no PyTorch."""
+"""The screening on the offers' sizes, with no group and no PyTorch."""
 
 import random
 
@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmfill.outer.verdict import Claim, History, Memory, Offered, Standing, ceiling, judge
+from swarmfill.outer.screening import Claim, History, Memory, Offered, Standing, ceiling, judge
 
 PARTS = 4
 
@@ -31,15 +31,15 @@ class Group:
                 )
                 for name, each in self.histories.items()
             }
-            self.verdict = verdict = judge(self.memory, part, claims)
-            stored = msgspec.msgpack.decode(msgspec.msgpack.encode(verdict.memory.plain()))
+            self.screening = screening = judge(self.memory, part, claims)
+            stored = msgspec.msgpack.decode(msgspec.msgpack.encode(screening.memory.plain()))
             self.memory, self.sums = Memory.of(PARTS, stored), self.sums + 1
-            self.named |= verdict.named.keys()
-            offers = {name: each for name, each in offers.items() if name not in verdict.held}
-            if not verdict.put_off:
+            self.named |= screening.named.keys()
+            offers = {name: each for name, each in offers.items() if name not in screening.held}
+            if not screening.put_off:
                 break
         for name in sent:
-            self.histories[name].counted(part, offers[name].size, name in verdict.vouched)
+            self.histories[name].counted(part, offers[name].size, name in screening.vouched)
         self.syncs += 1
         return sent
 
@@ -116,9 +116,9 @@ def test_the_first_sync_waits_for_a_majority_and_later_ones_do_not():
 def test_wild_workers_gain_no_majority_by_reaching_the_first_sync_early():
     sound, wild = (Claim(each, True, each) for each in (Offered(1.0, 1), Offered(100.0, 1)))
     early = {"a": wild, "b": wild, "c": sound}
-    verdict = judge(Memory.of(PARTS), 0, early | dict.fromkeys("de", Claim(coming=True)))
-    assert verdict.put_off and not verdict.held
-    assert judge(verdict.memory, 0, early | dict.fromkeys("de", sound)).held.keys() == {*"ab"}
+    screening = judge(Memory.of(PARTS), 0, early | dict.fromkeys("de", Claim(coming=True)))
+    assert screening.put_off and not screening.held
+    assert judge(screening.memory, 0, early | dict.fromkeys("de", sound)).held.keys() == {*"ab"}
     alike = dict.fromkeys("abc", sound) | dict.fromkeys("de", Claim(coming=True))
     assert not judge(Memory.of(PARTS), 0, alike).put_off
 

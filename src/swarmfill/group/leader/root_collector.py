@@ -9,7 +9,7 @@ from __future__ import annotations
 import math
 
 from swarmfill.group.context import Context
-from swarmfill.group.events import Testimony
+from swarmfill.group.events import RootReport
 from swarmfill.roots import Claim
 
 _PATIENCE_S = 2.4
@@ -20,7 +20,7 @@ _FINDING_S = 1.0
 """How long they take to find the leader."""
 
 
-class Hearing:
+class RootCollector:
     def __init__(self, context: Context) -> None:
         self._context = context
         first = context.view.index == 0 and not context.view.formers
@@ -28,7 +28,7 @@ class Hearing:
         self._began = (-1, 0.0)
         """The round that waits, and since when."""
         self._lacking_at = -math.inf
-        self._late: dict[str, Testimony] = {}
+        self._late: dict[str, RootReport] = {}
         """Nobody is waited for twice without having moved on."""
 
     @property
@@ -37,22 +37,23 @@ class Hearing:
         return self._context.clock.now - self._opened_at < _FINDING_S
 
     def hasty(self) -> bool:
-        """The round has only just begun to wait, and a newcomer's first beat may be on its way."""
+        """The round has only just begun to wait, and a newcomer's first heartbeat may be on its
+        way."""
         return self._waited_s() < _FINDING_S
 
-    def testimonies(self, ranked: bool = False) -> dict[str, Testimony]:
+    def root_reports(self, ranked: bool = False) -> dict[str, RootReport]:
         """The last from each worker that holds a verified state, is heard, and has no rank.
 
         With `ranked`, also from those that have one. Their gradients speak for them otherwise.
         """
         context = self._context
         heard = {
-            peer.name: peer.stance.testimony
+            peer.name: peer.state.root_report
             for peer in context.peers.table.values()
-            if peer.stance.testimony and context.peers.hears(peer)
+            if peer.state.root_report and context.peers.hears(peer)
         }
-        if context.testimony:
-            heard[context.me.name] = context.testimony
+        if context.root_report:
+            heard[context.me.name] = context.root_report
         return {
             name: each for name, each in heard.items() if ranked or name not in context.view.ranked
         }
@@ -60,27 +61,27 @@ class Hearing:
     def claims(self, ranked: bool = False) -> list[Claim]:
         return [
             Claim(name, each.root, each.proven, each.lineage, each.parts)
-            for name, each in self.testimonies(ranked).items()
+            for name, each in self.root_reports(ranked).items()
             if self._is_current(each)
         ]
 
     def damaged(self) -> set[str]:
         """Those that were outvoted for a damaged part, and hold the rest of the state."""
         context = self._context
-        holders = self.testimonies(ranked=True) if context.view.roots.parts else {}
+        holders = self.root_reports(ranked=True) if context.view.roots.parts else {}
         return holders.keys() & context.conduct.dissenters
 
     def unheard(self) -> list[str]:
-        return [name for name, each in self.testimonies().items() if not self._is_current(each)]
+        return [name for name, each in self.root_reports().items() if not self._is_current(each)]
 
     def disputed(self) -> bool:
-        """Somebody differs from a verdict that was given without it."""
-        heard = self.testimonies().items()
+        """Somebody differs from an audit result that was given without it."""
+        heard = self.root_reports().items()
         return any(each.disputes and self._late.get(name) != each for name, each in heard)
 
     def awaited(self, hash_s: float) -> list[str]:
         """Those whose roots are still coming. A copy that is catching up is given the time."""
-        heard = self.testimonies()
+        heard = self.root_reports()
         self._late = {name: each for name, each in self._late.items() if heard.get(name) == each}
         if min(self._waited_s(), self._still_s()) > _PATIENCE_S + _PATIENCE_HASHES * hash_s:
             self._late = {name: heard[name] for name in self.unheard()}
@@ -88,12 +89,12 @@ class Hearing:
 
     def expected(self) -> list[str]:
         """Those that may yet be heard: the evicted, and learners that are pulling or silent."""
-        context, heard = self._context, self.testimonies()
+        context, heard = self._context, self.root_reports()
         evicted = [each.name for each in context.view.outcasts if not context.peers.gone(each)]
         learners = [
             peer.name
             for peer in context.peers.table.values()
-            if peer.stance.watching and not (peer.refused or context.is_member(peer))
+            if peer.state.watching and not (peer.refused or context.is_member(peer))
         ]
         names = [name for name in dict.fromkeys((*evicted, *learners)) if name not in heard]
         return names if self._waited_s() < _RETURN_S else []
@@ -112,9 +113,9 @@ class Hearing:
         """
         context, awaited = self._context, {*self.unheard()} - self._late.keys()
         peers = (peer for peer in context.peers.table.values() if peer.name in awaited)
-        if self._waited_s() < _RETURN_S and any(p.stance.step < context.view.step for p in peers):
+        if self._waited_s() < _RETURN_S and any(p.state.step < context.view.step for p in peers):
             self._lacking_at = context.clock.now
         return context.clock.now - self._lacking_at
 
-    def _is_current(self, testimony: Testimony) -> bool:
-        return testimony.step == self._context.view.step and bool(testimony.root)
+    def _is_current(self, root_report: RootReport) -> bool:
+        return root_report.step == self._context.view.step and bool(root_report.root)

@@ -1,6 +1,6 @@
 """The leader's side of a sum in stripes: who takes part, and when to begin again without somebody.
 
-A round's first plan comes before its ruling, and stands if that agrees with it.
+A round's first plan comes before its selection, and stands if that agrees with it.
 A contributor that dies is left out at once. Streams that stand still are first replaced, then all
 go through the leader, and then the gradients that do not reach it are left out. So a step ends.
 """
@@ -45,7 +45,7 @@ _FAR_S, _COPIES_S = 0.01, 1.0
 its children the whole update in that time, as it must when an owner dies meanwhile."""
 
 
-class Steward:
+class SumCoordinator:
     def __init__(self, context: Context, slow_links: SlowLinks) -> None:
         self._context, self._slow_links = context, slow_links
         self._late: dict[str, int] = {}
@@ -57,7 +57,7 @@ class Steward:
         self._seen = dict(self._rates)
         self._cells = CellPlanner((last.cells if last else (), slots), self._rates)
         self._foreseen = False
-        """The plan has yet to be compared with the ruling."""
+        """The plan has yet to be compared with the selection."""
         self._began = self._moved_at = 0.0
         self._signs = (0, 0)
         self._stalls = 0
@@ -227,7 +227,7 @@ class Steward:
             name: member.region
             for name, member in view.members.items()
             if name not in view.ranked and context.confirms(name)
-            if name == context.me.name or context.peer(name).stance.round >= since_round
+            if name == context.me.name or context.peer(name).state.round >= since_round
         }
         counts = Counter(guests.values())
         crowded = {
@@ -256,9 +256,9 @@ class Steward:
     def _awaits_guests(self, plan: StripePlan) -> bool:
         context = self._context
         guests = (name for name in plan.guests if name in context.view.members)
-        stances = (context.peer(name).stance for name in guests if name != context.me.name)
+        peer_states = (context.peer(name).state for name in guests if name != context.me.name)
         in_time = context.clock.now - self._began < _GUEST_TIME * self._took_s
-        return in_time and any(each.plan == plan and not each.settled for each in stances)
+        return in_time and any(each.plan == plan and not each.settled for each in peer_states)
 
     def _learn_rates(self, round: Round) -> None:
         view = self._context.view
@@ -300,7 +300,7 @@ class Steward:
         if self._stalls > _HUB_STALLS:
             others = self._context.active & ~self._mask([self._context.me.name])
             self._cut |= others & self._mask(suspects) & ~self._cut or others
-        elif not suspects.isdisjoint(self._context.view.hidden):
+        elif not suspects.isdisjoint(self._context.view.undialable):
             self._stalls = _HUB_STALLS  # New streams would meet the same NAT.
 
     def _mends_delay(self, round: Round, plan: StripePlan, contributors: int) -> bool:
@@ -345,9 +345,9 @@ class Steward:
         culprit = _culprit(edges := self._clogged(round))
         if not culprit or (culprit in self._unfit and culprit not in self._slow_links.on_trial()):
             return None
-        if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
+        if {name for edge in edges for name in edge} - {*view.undialable} == {culprit}:
             return None  # It may be behind the voters' NAT, and then only its stripes have to move.
-        if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
+        if culprit in view.undialable and view.ranked.get(culprit, 0) > view.step:
             return None  # It is new, and may be the first from outside the others' NAT.
         return culprit
 
@@ -374,7 +374,7 @@ class Steward:
         if len(edges) != 1 or context.clock.now - self._began < limit_s:
             return False
         ends, owners = edges.pop(), stripes.owners(context.view, plan).keys()
-        if owners <= ends or not ends.isdisjoint(context.view.hidden):
+        if owners <= ends or not ends.isdisjoint(context.view.undialable):
             return False
         self._demote(ends)
         return True

@@ -155,7 +155,7 @@ class Streams:
         self.outbound, self.inbound, self.count = None, None, 0
 
 
-class _Parcel:
+class _LargePayload:
     def __init__(self, sealed: Sealed, inbound: Inbound | None) -> None:
         self.payload = allocate(sealed.size)
         self.arrived = bytearray(math.ceil(sealed.size / _BLOCK_BYTES))
@@ -198,12 +198,12 @@ class Inbox:
     def __init__(self) -> None:
         self._held: deque[tuple[Envelope | Sealed, bytes]] = deque()
         self._held_bytes = 0
-        self._parcels: dict[int, _Parcel] = {}
+        self._incoming: dict[int, _LargePayload] = {}
 
     @property
     def awaited(self) -> set[Inbound]:
         """The streams that owe it blocks."""
-        return {each.inbound for each in self._parcels.values() if each.inbound}
+        return {each.inbound for each in self._incoming.values() if each.inbound}
 
     def put(self, message: Envelope | Sealed, payload: bytes) -> None:
         if self._held_bytes > _MAX_HELD_BYTES:
@@ -213,44 +213,44 @@ class Inbox:
 
     def expect(self, sealed: Sealed, inbound: Inbound | None) -> Missing | None:
         """What to ask for at once, if it was sent on streams that cannot bring it."""
-        if sealed.serial in self._parcels or len(self._parcels) > MAX_UNFINISHED:
+        if sealed.serial in self._incoming or len(self._incoming) > MAX_UNFINISHED:
             raise ProtocolError("a payload is out of turn")
         if not 0 < sealed.size <= memory_bytes():
             raise ProtocolError("a payload is empty or too large")
         usable = sealed.streamed and inbound and inbound.number < sealed.serial
         self.put(sealed, b"")
-        self._parcels[sealed.serial] = _Parcel(sealed, inbound if usable else None)
+        self._incoming[sealed.serial] = _LargePayload(sealed, inbound if usable else None)
         return Missing(sealed.serial, b"") if sealed.streamed and not usable else None
 
     def store(self, piece: Piece, data: bytes) -> None:
-        if piece.serial not in self._parcels:
+        if piece.serial not in self._incoming:
             raise ProtocolError("a piece is out of turn")
-        self._parcels[piece.serial].fill(piece.block, data)
+        self._incoming[piece.serial].fill(piece.block, data)
 
     def take(self) -> Iterator[tuple[Envelope | Sealed, Payload]]:
         """The messages whose turn has come, with their whole payloads."""
         while self._held:
             message, payload = self._held[0]
-            if isinstance(message, Sealed) and not self._parcels[message.serial].whole:
+            if isinstance(message, Sealed) and not self._incoming[message.serial].whole:
                 return
             self._held.popleft()
             self._held_bytes -= len(payload) + _MESSAGE_BYTES
             if isinstance(message, Sealed):
-                (parcel := self._parcels.pop(message.serial)).seal()
-                yield message, parcel.payload
+                (incoming := self._incoming.pop(message.serial)).seal()
+                yield message, incoming.payload
             else:
                 yield message, payload
 
     def ask_again(self, inbound: Inbound) -> Iterator[Missing]:
         """For all that these streams still owe."""
-        for serial, parcel in self._parcels.items():
-            if parcel.inbound is inbound:
-                parcel.seal()
-                if not parcel.whole:
-                    yield Missing(serial, bytes(parcel.arrived))
+        for serial, incoming in self._incoming.items():
+            if incoming.inbound is inbound:
+                incoming.seal()
+                if not incoming.whole:
+                    yield Missing(serial, bytes(incoming.arrived))
 
     def clear(self) -> None:
-        for parcel in self._parcels.values():
-            parcel.seal()
+        for incoming in self._incoming.values():
+            incoming.seal()
         self._held.clear()
-        self._parcels.clear()
+        self._incoming.clear()

@@ -14,27 +14,28 @@ from typing import NamedTuple
 from swarmfill import roots
 from swarmfill.group import bits
 from swarmfill.group.allreduce.sums import Sum
-from swarmfill.group.events import Flaw, Verdict
+from swarmfill.group.events import AuditResult, Flaw
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import Kind, Remark
 from swarmfill.roots import Claim, Finding
 from swarmfill.roots.table import MAX_AUTHORS
 
 
-class Ruling(NamedTuple):
+class Selection(NamedTuple):
     """Sets of ranks are masks."""
 
     length: int | None
     kind: Kind | None = None
     """Of the contributions that are used, if any are."""
     used: int = 0
-    verdict: Verdict | None = None
-    """Given once the jurors who were not heard could not overturn it."""
+    audit_result: AuditResult | None = None
+    """Given once the proven members who were not heard could not overturn it."""
     doubtful: bool = False
-    """The root of a worker that gives no gradient could still change the verdict, and matter."""
+    """The root of a worker that gives no gradient could still change the audit result, and
+    matter."""
     outvoted: int = 0
     seated: int = 0
-    """Those who may be jurors from now on."""
+    """Those who may be proven members from now on."""
     proven: int = 0
     rejected: int = 0
     nonfinite: int = 0
@@ -45,13 +46,15 @@ class Ruling(NamedTuple):
 
     @property
     def tied(self) -> bool:
-        return self.verdict is not None and self.verdict.root is None
+        return self.audit_result is not None and self.audit_result.root is None
 
     @property
     def unseconded(self) -> bool:
-        """It stops somebody, though no two voices are against them."""
-        verdict = self.verdict
-        return self.tied or bool(verdict and verdict.against and (verdict.sole or verdict.changed))
+        """It stops somebody, though no two independent votes are against them."""
+        audit_result = self.audit_result
+        return self.tied or bool(
+            audit_result and audit_result.against and (audit_result.sole or audit_result.changed)
+        )
 
 
 class Undecided(NamedTuple):
@@ -63,8 +66,8 @@ class Undecided(NamedTuple):
 
 class _Choice(NamedTuple):
     root: bytes | None = b""
-    """None if the jury is tied."""
-    verdict: Verdict | None = None
+    """None if the proven members are tied."""
+    audit_result: AuditResult | None = None
     doubtful: bool = False
 
 
@@ -74,31 +77,31 @@ def out_of_line(view: View, remarks: Mapping[int, Remark]) -> bool:
 
 
 def needs_audit(view: View, total: Sum, remarks: Mapping[int, Remark]) -> bool:
-    """Spots differ, or a gradient may come from a flipped bit and be the ruin of all."""
+    """Scrub ranges differ, or a gradient may come from a flipped bit and be the ruin of all."""
     differ = len({kind.root for kind in total.kinds()}) > 1
     return not view.audited and (differ or out_of_line(view, remarks))
 
 
-def early_verdict(view: View, claims: Sequence[Claim]) -> Verdict | None:
+def early_audit_result(view: View, claims: Sequence[Claim]) -> AuditResult | None:
     """One that needs no gradients: everybody who is heard agrees, and nobody could overturn it."""
     finding = _weigh(view, claims)
     agreed = finding.firm and len(finding.holders) == len(claims)
-    return _verdict(view.step, finding) if agreed else None
+    return _audit_result(view.step, finding) if agreed else None
 
 
-def rule(
+def select(
     view: View,
-    jury: int,
+    proven_ranks: int,
     total: Sum,
     remarks: Mapping[int, Remark],
     others: Sequence[Claim] = (),
     skipped: int = 0,
-) -> Ruling | Undecided:
+) -> Selection | Undecided:
     """The step must need no audit. `others` have given their roots of it, and no gradient.
 
     The `skipped` ranks are alive, and have said that their trainers are late.
     """
-    kinds, unheard = total.kinds(), jury & ~total.contributors
+    kinds, unheard = total.kinds(), proven_ranks & ~total.contributors
     choice: _Choice | Undecided = _Choice(next((kind.root for kind in kinds), b""))
     damaged = False
     if view.audited:
@@ -121,10 +124,10 @@ def rule(
             return Undecided("whose state is right", unheard)
         length = view.length
     elif view.reduction != "gather" and view.acting:
-        length = _length_without_jury(view, sound)
+        length = _length_without_proven_members(view, sound)
     elif view.reduction != "gather":
         matched = total.contributors if view.audited else total.proven
-        voting = jury & ~differing & ~_abstaining(view, sound, jury)
+        voting = proven_ranks & ~differing & ~_abstaining(view, sound, proven_ranks)
         length = _choose_length(sound, view.length, voting, matched)
         if length is None and unheard:
             return Undecided("whether the gradients' length has changed", unheard)
@@ -139,14 +142,16 @@ def rule(
     chosen = Kind(choice.root or b"", length, Flaw.NONE)
     used = sound.get(chosen, 0)
     peaks = [remarks.get(rank, Remark()).peak for rank in bits.ranks(used)]
-    seatable = total.proven | total.applied if choice.verdict else total.proven * (not view.audited)
-    return Ruling(
+    seatable = (
+        total.proven | total.applied if choice.audit_result else total.proven * (not view.audited)
+    )
+    return Selection(
         length=view.length if length is None else length,
         kind=chosen if used else None,
         used=used,
-        verdict=choice.verdict,
+        audit_result=choice.audit_result,
         doubtful=choice.doubtful,
-        outvoted=differing if choice.verdict else 0,
+        outvoted=differing if choice.audit_result else 0,
         seated=used & seatable,
         proven=total.proven,
         rejected=rejected,
@@ -157,22 +162,26 @@ def rule(
     )
 
 
-def next_length(view: View, jury: int, total: Sum) -> int | None:
-    """The median of the jurors' wishes, so that no single worker or newcomer can set it."""
-    wishes = [
+def next_length(view: View, proven_ranks: int, total: Sum) -> int | None:
+    """The median of the proven members' requests, so that no single worker or newcomer can set
+    it."""
+    requests = [
         timing.next_length
         for rank, timing in total.timings.items()
-        if jury >> rank & 1 and timing.next_length and timing.next_length % view.unit_bytes == 0
+        if proven_ranks >> rank & 1
+        and timing.next_length
+        and timing.next_length % view.unit_bytes == 0
     ]
-    if wishes and view.reduction != "gather":
-        return statistics.median_low(wishes)
+    if requests and view.reduction != "gather":
+        return statistics.median_low(requests)
     return view.length if view.length_is_fixed else None
 
 
 def _has_two_seniors(view: View, ranks: int) -> bool:
-    """Whether they are the longest-serving juror and another, whose root would beat any other."""
+    """Whether they are the longest-serving proven member and another, whose root would beat any
+    other."""
     names = [view.slots[rank] for rank in bits.ranks(ranks)]
-    return len(names) > 1 and not view.acting and view.jurors[0] in names
+    return len(names) > 1 and not view.acting and view.proven_members[0] in names
 
 
 def _claims(view: View, total: Sum, remarks: Mapping[int, Remark]) -> list[Claim]:
@@ -185,8 +194,8 @@ def _claims(view: View, total: Sum, remarks: Mapping[int, Remark]) -> list[Claim
 
 
 def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
-    """An acting juror has earned no seat, so it counts as any other member does."""
-    places = {} if view.acting else {name: place for place, name in enumerate(view.jurors)}
+    """An acting proven member has earned no seat, so it counts as any other member does."""
+    places = {} if view.acting else {name: place for place, name in enumerate(view.proven_members)}
     seated = [
         each._replace(
             proven=each.proven or each.name in places,
@@ -198,10 +207,10 @@ def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
     return roots.weigh(view.step, seated, view.logged_root)
 
 
-def _verdict(step: int, finding: Finding) -> Verdict:
+def _audit_result(step: int, finding: Finding) -> AuditResult:
     if finding.root is None:
-        return Verdict(step, None)
-    return Verdict(
+        return AuditResult(step, None)
+    return AuditResult(
         step,
         finding.root,
         sole=finding.authors[0] if len(finding.authors) == 1 else "",
@@ -215,24 +224,26 @@ def _verdict(step: int, finding: Finding) -> Verdict:
 
 
 def _choose_root(step: int, finding: Finding, unheard: int, suspect: bool) -> _Choice | Undecided:
-    """Whether the `unheard` jurors can be done without. `suspect`: a bit may have flipped."""
-    verdict, missing = _verdict(step, finding), unheard.bit_count()
+    """Whether the `unheard` proven members can be done without. `suspect`: a bit may have
+    flipped."""
+    audit_result, missing = _audit_result(step, finding), unheard.bit_count()
     doubtful = not finding.firm and (finding.contested or suspect or not finding.senior)
     if finding.firm or not missing:
-        return _Choice(verdict.root, verdict, doubtful or finding.restless)
+        return _Choice(audit_result.root, audit_result, doubtful or finding.restless)
     if finding.lead <= 0 or (finding.opposed and not finding.senior):
         return Undecided("whose state is right", unheard, contested=finding.lead <= 0)
-    # Whoever contradicts the juniors may have the state of the longest-serving juror.
+    # Whoever contradicts the juniors may have the state of the longest-serving proven member.
     junior = finding.contested and not finding.senior
-    if junior or (verdict.sole and (missing > 1 or suspect or finding.contested)):
+    if junior or (audit_result.sole and (missing > 1 or suspect or finding.contested)):
         return Undecided("whether the one state that they hold is right", unheard, False)
-    # The longest-serving juror and one more could be the run's program, against any number.
+    # The longest-serving proven member and one more could be the run's program, against any number.
     final = finding.lead > missing and (finding.senior or missing + finding.contested < 2)
-    return _Choice(verdict.root, verdict if final else None, finding.contested or suspect)
+    return _Choice(audit_result.root, audit_result if final else None, finding.contested or suspect)
 
 
-def _length_without_jury(view: View, kinds: dict[Kind, int]) -> int | None:
-    """An acting juror may be misbuilt too, so a change takes every member that has a gradient.
+def _length_without_proven_members(view: View, kinds: dict[Kind, int]) -> int | None:
+    """An acting proven member may be misbuilt too, so a change takes every member that has a
+    gradient.
 
     None while only those who have yet to give one stand in its way.
     """
@@ -250,13 +261,13 @@ def _length_without_jury(view: View, kinds: dict[Kind, int]) -> int | None:
 def _abstaining(view: View, kinds: dict[Kind, int], voters: int) -> int:
     """Those that gave `None`, if they have no say in the length.
 
-    They keep it against a single voice, whose wrong length would reach every `apply`. A founder
-    that has never given a gradient has no length to keep.
+    They keep it against a single independent vote, whose wrong length would reach every `apply`. A
+    founder that has never given a gradient has no length to keep.
     """
     idle = sum(ranks for kind, ranks in kinds.items() if kind.length is None)
-    voiced = {kind: ranks & voters for kind, ranks in kinds.items() if kind.length is not None}
-    commonest = _commonest(voiced)
-    agreeing = sum(ranks for kind, ranks in voiced.items() if kind.length == commonest)
+    voted = {kind: ranks & voters for kind, ranks in kinds.items() if kind.length is not None}
+    commonest = _commonest(voted)
+    agreeing = sum(ranks for kind, ranks in voted.items() if kind.length == commonest)
     if view.length is None or agreeing.bit_count() > 1:
         return idle
     return sum(1 << rank for rank in bits.ranks(idle) if view.slots[rank] == view.idle_founder)
@@ -270,28 +281,30 @@ def _commonest(kinds: dict[Kind, int]) -> int | None:
     return max(givers, key=givers.__getitem__, default=None)
 
 
-def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int, proven: int) -> int | None:
-    """The run's length, or a new one that most of the jury has and few oppose. None if unclear.
+def _choose_length(
+    kinds: dict[Kind, int], usual: int | None, proven_ranks: int, proven: int
+) -> int | None:
+    """The run's length, or a new one that most proven members have and few oppose. None if unclear.
 
     Other members whose state is known to be right can oppose a change, but cannot make one. They
-    set the first length if no juror has a gradient.
+    set the first length if no proven member has a gradient.
     """
-    if usual is None and not jury:
+    if usual is None and not proven_ranks:
         return _commonest({kind: ranks & proven for kind, ranks in kinds.items()})
     votes: dict[int, int] = {}
     for kind, ranks in kinds.items():
-        if kind.length is not None and ranks & jury:
-            votes[kind.length] = votes.get(kind.length, 0) + (ranks & jury).bit_count()
+        if kind.length is not None and ranks & proven_ranks:
+            votes[kind.length] = votes.get(kind.length, 0) + (ranks & proven_ranks).bit_count()
     cast = sum(votes.values())
     votes = {length: count for length, count in votes.items() if length != usual}
     keeping = (ranks for kind, ranks in kinds.items() if usual is not None and kind.length == usual)
-    kept = (sum(keeping) & (jury | proven)).bit_count()
+    kept = (sum(keeping) & (proven_ranks | proven)).bit_count()
     new = max(votes, key=votes.__getitem__, default=None)
     if new is None:
-        heard = any(ranks & jury or kind.length == usual for kind, ranks in kinds.items())
-        return usual if heard or not jury else None
-    if votes[new] >= 2 * kept and 2 * votes[new] > jury.bit_count():
+        heard = any(ranks & proven_ranks or kind.length == usual for kind, ranks in kinds.items())
+        return usual if heard or not proven_ranks else None
+    if votes[new] >= 2 * kept and 2 * votes[new] > proven_ranks.bit_count():
         return new
-    if kept >= votes[new] or cast == jury.bit_count():
+    if kept >= votes[new] or cast == proven_ranks.bit_count():
         return new if usual is None else usual
     return None

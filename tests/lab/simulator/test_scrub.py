@@ -1,15 +1,16 @@
-"""A large state is checked a spot at a time, and each rule for that has a story that needs it."""
+"""A large state is checked a scrub range at a time, and each rule for that has a story that needs
+it."""
 
 import pytest
 
 from swarmfill.group.context import Context
-from swarmfill.group.events import AUDIT_SHARE, TURN
-from swarmfill.group.leader import patrol
+from swarmfill.group.events import AUDIT_SHARE, FULL_PASS
+from swarmfill.group.leader import scrub
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.worker.checking import spots
-from swarmfill.worker.checking.credence import Credence
+from swarmfill.worker.checking import scrubbing
+from swarmfill.worker.checking.verification import VerificationStatus
 from tests.lab.simulator.staging import (
     contributors,
     group,
@@ -44,18 +45,22 @@ def test_the_state_is_covered_as_often_as_by_whole_audits_and_no_step_hashes_muc
     first = view(world)
     world.timeline.run(4 * TURN_S + 1)
     views = views_since(world, first)
-    assert view(world).spot.start - first.spot.start >= 4 * TURN
+    assert view(world).scrub_range.start - first.scrub_range.start >= 4 * FULL_PASS
     assert not any(each.audited for each in views)
-    assert max(each.spot.width for each in views) / TURN * HASH_S < 1.1 * AUDIT_SHARE * 0.4
+    assert (
+        max(each.scrub_range.width for each in views) / FULL_PASS * HASH_S < 1.1 * AUDIT_SHARE * 0.4
+    )
     assert len(view(world).peaks) == min(len(first.peaks) + 4, 8)
 
 
-def test_a_state_whose_every_spot_is_dear_is_audited_whole_now_and_then():
+def test_a_state_whose_every_scrub_range_is_dear_is_audited_whole_now_and_then():
     world = large_group(setup_s=HASH_S)
     first = view(world)
     world.timeline.run(4 * TURN_S + 2)
     views = views_since(world, first)
-    assert sum(each.audited for each in views) == 4 and not any(each.spot.width for each in views)
+    assert sum(each.audited for each in views) == 4 and not any(
+        each.scrub_range.width for each in views
+    )
 
 
 def test_a_newcomer_earns_its_seat_with_no_whole_audit():
@@ -64,7 +69,7 @@ def test_a_newcomer_earns_its_seat_with_no_whole_audit():
     world.join(Host("w3"))
     run_briskly_until(world, lambda: "w3" in view(world).members)
     take_steps(world, 7)
-    assert "w3" in view(world).jurors and "w3" in contributors(world, view(world).step - 1)
+    assert "w3" in view(world).proven_members and "w3" in contributors(world, view(world).step - 1)
     assert not any(each.audited for each in views_since(world, first))
 
 
@@ -118,19 +123,19 @@ def newcomers_have_another_apply():
         world.run_until(lambda worker=misbuilt: worker.lane.dead, "it was not stopped")
         take_steps(world, 2)
         run = world.checker.runs[first.run]
-        for (_, name, step), state in world.checker._spots._states.items():
+        for (_, name, step), state in world.checker._scrub_ranges._states.items():
             if name == "w3" and not run.is_right(step, state):
                 assert name not in contributors(world, step + 1)
 
 
-def senior_jurors_are_late():
+def senior_proven_members_are_late():
     world = large_group("aaaaa")
     next_step(world)
     first = view(world)
     for name in ("w0", "w1"):
         world.pause(name, 4.0, trainer_only=True)
     next_step(world)
-    assert view(world).spot.start == first.spot.start
+    assert view(world).scrub_range.start == first.scrub_range.start
 
 
 def any_root(_, total):
@@ -138,24 +143,24 @@ def any_root(_, total):
 
 
 def without_comparing(monkeypatch):
-    monkeypatch.setattr(spots.Spots, "compare", lambda *_: iter(()))
+    monkeypatch.setattr(scrubbing.Scrubbing, "compare", lambda *_: iter(()))
 
 
-def with_one_spot_for_a_turn(monkeypatch):
-    monkeypatch.setattr(spots, "TURN", 1)
-    monkeypatch.setattr(Credence, "is_unchecked", lambda *_: False)
+def with_one_scrub_range_for_a_turn(monkeypatch):
+    monkeypatch.setattr(scrubbing, "FULL_PASS", 1)
+    monkeypatch.setattr(VerificationStatus, "is_unchecked", lambda *_: False)
 
 
 RULES = {
-    "spots cover the state": (
+    "scrub ranges cover the state": (
         member_flips,
         lambda patch: patch.setattr(model, "covers", lambda *_: False),
     ),
     "a standby compares its own": (standby_flips, without_comparing),
-    "a newcomer waits for a turn": (newcomers_have_another_apply, with_one_spot_for_a_turn),
-    "a spot needs the seniors": (
-        senior_jurors_are_late,
-        lambda patch: patch.setattr(patrol.Patrol, "_agreed_root", any_root),
+    "a newcomer waits for a turn": (newcomers_have_another_apply, with_one_scrub_range_for_a_turn),
+    "a scrub range needs the seniors": (
+        senior_proven_members_are_late,
+        lambda patch: patch.setattr(scrub.ScrubPlanner, "_agreed_root", any_root),
     ),
 }
 
@@ -181,7 +186,7 @@ def test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again(sta
     standby = world.join(Host("spare", stable=stable), standby=True)
     take_steps(world, 20)
     flip(world, "spare", 0)
-    run_briskly_until(world, lambda: standby.life.credence.disputes)
+    run_briskly_until(world, lambda: standby.life.verification.disputes)
     world.pause("spare", 7.0, trainer_only=True)
     said = listen(world)
     world.timeline.run(60)

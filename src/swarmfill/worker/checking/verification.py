@@ -1,4 +1,5 @@
-"""How far a worker's own state and `apply` can be believed, and what a verdict means for it."""
+"""How far a worker's own state and `apply` can be believed, and what an audit result means for
+it."""
 
 from __future__ import annotations
 
@@ -7,7 +8,7 @@ import logging
 from collections.abc import Sequence
 
 from swarmfill.errors import NotReproducible
-from swarmfill.group.events import Dissent, Standing, Verdict
+from swarmfill.group.events import AuditResult, Dissent, Standing
 from swarmfill.roots import Lineage
 from swarmfill.worker.checking.self_check import SelfCheck
 
@@ -19,9 +20,10 @@ _REPRODUCIBLE = (
     "`apply` must give the same bits on every worker, and nothing else may change the state. "
     "Look for random numbers, threaded sums, and different CPUs, GPUs or library versions."
 )
-_SOLE_JUROR = (
-    "At step %d, %s held other bytes than %s, the only juror, and will stop. If their `apply` is "
-    "the same as the juror's, a bit has flipped in one of the states, and it may be the run's."
+_SOLE_PROVEN_MEMBER = (
+    "At step %d, %s held other bytes than %s, the only proven member, and will stop. If their "
+    "`apply` is the same as the proven member's, a bit has flipped in one of the states, and it "
+    "may be the run's."
 )
 _OTHER_PROGRAM = "At step %d, %s agreed on other bytes than the run's. They run another program."
 _CHANGED = "At step %d, the state of %s changed outside `apply`, and it will stop."
@@ -36,7 +38,7 @@ class Remedy(enum.Enum):
     the next audit finds it a donor or stops it."""
 
 
-class Credence:
+class VerificationStatus:
     def __init__(self, name: str, check: SelfCheck) -> None:
         self._name, self._check = name, check
         self.proven = False
@@ -70,7 +72,8 @@ class Credence:
 
     @property
     def is_overruled(self) -> bool:
-        """Two voices were against its state, which it keeps only in case another has the same."""
+        """Two independent votes were against its state, which it keeps only in case another has the
+        same."""
         return self._overruled and self.disputes
 
     def founded(self, step: int) -> None:
@@ -89,35 +92,38 @@ class Credence:
         self._since, self._donor = step + 1, witnesses[0] if self._lone else ""
 
     def seconded(self, step: int, applied: bool) -> None:
-        """Another juror than its donor has the same root, so it has neither one's flipped bit."""
+        """Another proven member than its donor has the same root, so it has neither one's flipped
+        bit."""
         self._lone, self._since = False, 0
         self.matched(step, applied)
 
     def note(self, standing: Standing | None) -> None:
-        """A copy that two jurors vouched for has neither one's flipped bit."""
+        """A copy that two proven members vouched for has neither one's flipped bit."""
         if self._lone:
             return
         if standing and self._since and (standing.step < self._since or not self._donor):
-            self._since = self._since if standing.sole_juror else 0
-            self._donor = self._donor or self._voucher(standing.sole_juror)
+            self._since = self._since if standing.sole_proven_member else 0
+            self._donor = self._donor or self._voucher(standing.sole_proven_member)
 
-    def _voucher(self, sole_juror: str) -> str:
-        """That juror, unless only former jurors vouched for this copy. It may differ from them."""
-        if sole_juror and self._witnesses and sole_juror not in self._witnesses:
+    def _voucher(self, sole_proven_member: str) -> str:
+        """That proven member, unless only former proven members vouched for this copy. It may
+        differ from them."""
+        if sole_proven_member and self._witnesses and sole_proven_member not in self._witnesses:
             return min(self._witnesses)
-        return sole_juror
+        return sole_proven_member
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
         """A mere copy proves nothing of `apply`, and nor does a step that was skipped."""
         self.disputes = self._parted = self.owes_dissent = self._overruled = False
         self._matched = step
-        if audit:  # Unlike one juror's word, a verdict is the same for everybody.
+        if audit:  # Unlike one proven member's word, an audit result is the same for everybody.
             self._since, self.confirmed = min(self._since, step), True
         if applied:
             self.strikes, self.proven = 0, True
 
-    def patrolled(self, step: int, is_proof: bool) -> None:
-        """From `step` on, spots of what its own `apply` made have matched and covered the state."""
+    def scrubbed(self, step: int, is_proof: bool) -> None:
+        """From `step` on, scrub ranges of what its own `apply` made have matched and covered the
+        state."""
         self.confirmed, self._matched = True, max(self._matched, step)
         if is_proof:
             self.strikes, self.proven = 0, True
@@ -126,24 +132,30 @@ class Credence:
     def on_last_copy(self) -> bool:
         return self.strikes == MAX_STRIKES - 1
 
-    def heard(self, verdict: Verdict) -> None:
+    def heard(self, audit_result: AuditResult) -> None:
         """Copies on the word of workers that run another program say nothing of `apply`."""
-        if self._witnesses.intersection(verdict.against):
+        if self._witnesses.intersection(audit_result.against):
             self.strikes = min(self.strikes, 1)
 
-    def remedy(self, verdict: Verdict, ranked: bool, senior_missed: int = 0) -> Remedy:
+    def remedy(self, audit_result: AuditResult, ranked: bool, senior_missed: int = 0) -> Remedy:
         """For a state that differs from it. Raises `NotReproducible` if the copy must be kept."""
-        if self._name in verdict.against:
-            raise _one_against_one(verdict) if verdict.sole else _another_program(verdict.step)
-        if self._check.changed and self._name not in verdict.outvoted:  # It needs no vote.
+        if self._name in audit_result.against:
+            raise (
+                _one_against_one(audit_result)
+                if audit_result.sole
+                else _another_program(audit_result.step)
+            )
+        if self._check.changed and self._name not in audit_result.outvoted:  # It needs no vote.
             # The others may have changed too. If all withdrew, nobody would be left to say so.
-            return Remedy.REPAIR if {*verdict.by} - {self._name} and not ranked else Remedy.WAIT
+            return (
+                Remedy.REPAIR if {*audit_result.by} - {self._name} and not ranked else Remedy.WAIT
+            )
         # Two who have each computed the root since this state was last right cannot share a flip.
-        seconded = verdict.seconded is not None and verdict.seconded <= self._matched
+        seconded = audit_result.seconded is not None and audit_result.seconded <= self._matched
         # But they may run another program than a senior whom the group has dropped since.
         if seconded and self.confirmed and self._matched < senior_missed:
             seconded, self._overruled = False, True
-        return Remedy.REPAIR if seconded or self._name in verdict.outvoted else Remedy.DISPUTE
+        return Remedy.REPAIR if seconded or self._name in audit_result.outvoted else Remedy.DISPUTE
 
     def parts_from(self, root: bytes) -> bool:
         """Whether a state that may be right has just been found not to have the group's `root`."""
@@ -166,12 +178,12 @@ class Credence:
             )
 
 
-def name_the_stopped(verdict: Verdict) -> None:
-    step, names = verdict.step, ", ".join(verdict.against)
-    if verdict.changed:
+def name_the_stopped(audit_result: AuditResult) -> None:
+    step, names = audit_result.step, ", ".join(audit_result.against)
+    if audit_result.changed:
         log.error(_CHANGED, step, names)
-    elif names and verdict.sole:
-        log.error(_SOLE_JUROR, step, names, verdict.sole)
+    elif names and audit_result.sole:
+        log.error(_SOLE_PROVEN_MEMBER, step, names, audit_result.sole)
     elif names:
         log.error(_OTHER_PROGRAM, step, names)
 
@@ -209,10 +221,11 @@ def changed_beside_a_copy(step: int) -> NotReproducible:
     )
 
 
-def _one_against_one(verdict: Verdict) -> NotReproducible:
+def _one_against_one(audit_result: AuditResult) -> NotReproducible:
     return NotReproducible(
-        f"This worker differs at step {verdict.step} from the only juror, {verdict.sole}, and "
-        "nobody can say which is right. Its state was left as it is: save it if the juror's may be "
+        f"This worker differs at step {audit_result.step} from the only proven member, "
+        f"{audit_result.sole}, and nobody can say which is right. Its state was left as it is: "
+        "save it if the proven member's may be "
         "corrupt. " + _REPRODUCIBLE
     )
 

@@ -1,4 +1,5 @@
-"""A bit flips in a group that has one or two jurors, and no right copy may be lost in silence."""
+"""A bit flips in a group that has one or two proven members, and no right copy may be lost in
+silence."""
 
 import dataclasses
 import functools
@@ -6,9 +7,9 @@ import functools
 import pytest
 
 from swarmfill import roots
-from swarmfill.group.events import Verdict
-from swarmfill.group.leader import heir, jury
-from swarmfill.group.leader.hearing import Hearing
+from swarmfill.group.events import AuditResult
+from swarmfill.group.leader import proven_members, selecting
+from swarmfill.group.leader.root_collector import RootCollector
 from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -57,7 +58,7 @@ def unproven_newcomers_keep_their_copies(standby=False):
     flip(world, "w0")
     take_steps(world, 3)
     run = world.checker.runs[view(world).run]
-    assert sorted(said("from the only juror, w0")) == ["w1", "w2", "w3"]
+    assert sorted(said("from the only proven member, w0")) == ["w1", "w2", "w3"]
     assert all(run.has_lost(each.step, each.state) for each in joiners)
     world.settle()
 
@@ -70,7 +71,7 @@ def misbuilt_newcomers_cost_the_founder_nothing():
         world.join(Host(f"w{number}", defect="apply"))
     world.timeline.run(5)
     world.settle()
-    assert sorted(said("from the only juror")) == ["w1", "w2", "w3", "w4"]
+    assert sorted(said("from the only proven member")) == ["w1", "w2", "w3", "w4"]
     assert world.workers["w0"].life.pulls == 0 and not world.checker.truth.excuses
 
 
@@ -104,7 +105,7 @@ def origin_flips_once_it_has_been_chosen():
     assert world.workers["w0"].life.pulls == 1
 
 
-def last_juror_is_corrupt_beside_two_standbys():
+def last_proven_member_is_corrupt_beside_two_standbys():
     world, _ = stopped("aaa", ["w1", "w2"])
     flip(world, "w0")
     world.settle()
@@ -122,7 +123,7 @@ def outvoted_voter_is_cut_off_from_the_last_copies(transfer_s=1.0):
     assert len(view(world).slots) == 3
 
 
-def last_juror_leaves_a_misfit_and_a_sound_newcomer():
+def last_proven_member_leaves_a_misfit_and_a_sound_newcomer():
     world = group("a", step_s=1.5)
     world.fault("w1", "has a wrong length")
     world.join(Host("w1", defect="length"))
@@ -133,8 +134,8 @@ def last_juror_leaves_a_misfit_and_a_sound_newcomer():
     assert view(world).unproven == ("w1",)
 
 
-def plain_verdict(step, finding):
-    return Verdict(step, finding.root)
+def plain_audit_result(step, finding):
+    return AuditResult(step, finding.root)
 
 
 def without_lineage(step, claims, logged=b"", weigh=roots.weigh):
@@ -147,11 +148,11 @@ def without_proof(step, claims, logged=b"", weigh=roots.weigh):
 
 
 def no_flaws(*_):
-    return heir._Flaws(*[False] * 5)
+    return proven_members._Flaws(*[False] * 5)
 
 
-def most_jurors(camps):
-    return max(camps, key=lambda held: sum(each.juror for each in camps[held]))
+def most_proven_members(candidates):
+    return max(candidates, key=lambda held: sum(each.proven_member for each in candidates[held]))
 
 
 STANDBYS = functools.partial(unproven_newcomers_keep_their_copies, standby=True)
@@ -163,18 +164,33 @@ RULES = {
         "weigh",
         without_lineage,
     ),
-    "members": (unproven_newcomers_keep_their_copies, jury, "_verdict", plain_verdict),
-    "standbys": (STANDBYS, jury, "_verdict", plain_verdict),
-    "a tie waits": (newcomer_breaks_a_pairs_tie, Hearing, "testimonies", lambda *_: {}),
+    "members": (
+        unproven_newcomers_keep_their_copies,
+        selecting,
+        "_audit_result",
+        plain_audit_result,
+    ),
+    "standbys": (STANDBYS, selecting, "_audit_result", plain_audit_result),
+    "a tie waits": (newcomer_breaks_a_pairs_tie, RootCollector, "root_reports", lambda *_: {}),
     "survivors": (origin_flips_once_it_has_been_chosen, recovery.Succession, "outvoted", True),
-    "no lone origin": (last_juror_is_corrupt_beside_two_standbys, recovery, "_best", most_jurors),
+    "no lone origin": (
+        last_proven_member_is_corrupt_beside_two_standbys,
+        recovery,
+        "_best",
+        most_proven_members,
+    ),
     "the last copies are asked back": (
         outvoted_voter_is_cut_off_from_the_last_copies,
         LifeState,
         "is_needed",
         False,
     ),
-    "the heir": (last_juror_leaves_a_misfit_and_a_sound_newcomer, heir.Seating, "_flaws", no_flaws),
+    "the heir": (
+        last_proven_member_leaves_a_misfit_and_a_sound_newcomer,
+        proven_members.ProvenMembers,
+        "_flaws",
+        no_flaws,
+    ),
 }
 
 
@@ -185,7 +201,7 @@ def test_the_story_holds_with_its_rule_and_fails_without(rule):
 
 def test_misbuilt_newcomers_look_the_same_and_cost_the_founder_nothing(caplog):
     misbuilt_newcomers_cost_the_founder_nothing()
-    assert "other bytes than w0, the only juror" in caplog.text
+    assert "other bytes than w0, the only proven member" in caplog.text
 
 
 def test_copies_that_have_no_rank_yet_outvote_the_founder_before_its_bit_spreads():
@@ -230,14 +246,14 @@ def test_states_are_judged_again_after_an_excuse():
 
 def test_a_learner_that_does_not_know_why_steps_have_stopped_holds_up_no_recovery():
     member = recovery.Survivor("w0", "run", True, True, "majority", 7, (7, b"a"))
-    learner = member._replace(name="w1", member=False, juror=False, cause="waiting")
+    learner = member._replace(name="w1", member=False, proven_member=False, cause="waiting")
     assert recovery.choose([member, learner]).name == "w0"
     for survivors in ([learner], [member, learner._replace(step=8)]):
         with pytest.raises(recovery.SwarmfillError, match="alive"):
             recovery.choose(survivors)
 
 
-def test_a_sound_newcomer_waits_for_the_only_juror_says_so_and_then_goes_on():
+def test_a_sound_newcomer_waits_for_the_only_proven_member_says_so_and_then_goes_on():
     world = group("a", step_s=1.5)
     (newcomer,) = joined(world, "a", proven=False)
     run_briskly_until(world, lambda: "w1" in view(world).ranked)
