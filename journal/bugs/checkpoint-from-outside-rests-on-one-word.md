@@ -13,4 +13,4 @@ already left, the file is saved as before, and marked as unconfirmed.
 
 **Cost.** Up to three hidden jurors hash the state for each such checkpoint, as open ones do.
 
-Tests: `tests/lab/simulator/test_one_word.py::test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_jurors_flip`, and the two after it.
+Tests: `tests/lab/simulator/test_one_word.py::test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_proven_members_flip`, and the two after it.

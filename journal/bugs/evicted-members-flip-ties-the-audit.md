@@ -15,4 +15,4 @@ Dropping one of the two words was not chosen, since they may come from two proce
 
 **Cost.** None.
 
-**Tests.** `tests/lab/simulator/test_one_word.py::test_a_flip_in_a_member_that_was_evicted_after_it_gave_its_gradient_ends_no_run`, and the last two in `tests/group/test_jury.py`.
+**Tests.** `tests/lab/simulator/test_one_word.py::test_a_flip_in_a_member_that_was_evicted_after_it_gave_its_gradient_ends_no_run`, and the last two in `tests/group/test_selecting.py`.

@@ -9,4 +9,4 @@ A juror counted as out of reach only if no connection got through to it. One who
 counts so too. After the usual 4 s the valid juror vouches alone, and the copy or the file is marked as
 resting on one word.
 
-Test: `tests/transfer/test_roster.py::test_jurors_whose_certificates_have_ended_are_not_waited_for`.
+Test: `tests/transfer/test_roster.py::test_proven_members_whose_certificates_have_ended_are_not_waited_for`.

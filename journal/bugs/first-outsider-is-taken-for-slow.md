@@ -13,4 +13,4 @@ without it, and the proposer warned that its link "has become far slower than th
 
 **Cost.** The step took no longer in those layouts, but for 0.05 s in one. If such a member's link does turn slow in those steps, the step waits for it.
 
-**Test.** `tests/lab/simulator/test_nat.py::test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link`
+**Test.** `tests/lab/simulator/test_nat.py::test_the_first_joiner_from_another_undialable_lab_is_not_taken_for_a_slow_link`

@@ -12,4 +12,4 @@ Once it is admitted, its tries have to fail, and the marks have to be logged, be
 **Fix.** The joiner's pull has already found that it can dial only one juror. That now counts as a first failed knock, and it knocks at up to 32 members at once as it asks to be admitted.
 So the marks come in one round, and the votes move once. The 4 s for a second juror remain, unless the log holds the parts' roots.
 
-**Test.** `tests/lab/simulator/test_nat.py::test_the_first_outsider_has_every_hidden_member_marked_in_one_round_of_knocks`
+**Test.** `tests/lab/simulator/test_nat.py::test_the_first_outsider_has_every_undialable_member_marked_in_one_round_of_knocks`

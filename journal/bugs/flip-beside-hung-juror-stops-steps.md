@@ -13,4 +13,4 @@ answer, and the change was undone.
 
 **Fix.** The flipped worker votes with its seal ([logged roots](../logged-roots.md)), so nothing is contested and the gap is under 3 s. The step still waits for a flip inside `apply` or in a large state, unless the senior had sealed that step. Waiting is the safe end there, and the manual lists it.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_beside_a_hung_senior_proven_member_costs_one_short_gap`

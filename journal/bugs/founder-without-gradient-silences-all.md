@@ -14,5 +14,5 @@ could then take the run whenever the only juror skipped a step.
 
 That went [too far](idle-jurors-let-one-wrong-length-end-all.md) at first, and it has [a price](misbuilt-newcomer-sets-the-first-length.md).
 
-Tests: `tests/group/test_jury.py::test_the_others_set_the_first_length_if_no_juror_has_a_gradient` and
+Tests: `tests/group/test_selecting.py::test_the_others_set_the_first_length_if_no_proven_member_has_a_gradient` and
 `test_the_length_belongs_to_the_run`.

@@ -15,4 +15,4 @@ hidden, or has been a member for 2.5 s. It [does not wait](founder-is-the-only-v
 **Cost.** Once in a run: 0.2 s and a handshake if the last founder can be dialled, and up to 2.5 s if not. Of more than about 50 that
 arrive together, the last are still seated untried.
 
-**Test.** `tests/lab/simulator/test_founding.py::test_the_founder_may_die_before_two_other_founders_are_found_hidden`
+**Test.** `tests/lab/simulator/test_founding.py::test_the_founder_may_die_before_two_other_founders_are_found_undialable`

@@ -13,5 +13,5 @@ Jurors with no gradient now keep their say against a single voice. Two that agre
 one beside a founder whose gradient has never been used, which the view now notes. A lone worker that changes
 the length on purpose waits until another juror gives it too.
 
-Tests: `tests/group/test_jury.py::test_the_length_belongs_to_the_run`, and
-`test_one_voice_changes_the_length_only_beside_a_founder_that_has_never_had_a_gradient`.
+Tests: `tests/group/test_selecting.py::test_the_length_belongs_to_the_run`, and
+`test_one_vote_changes_the_length_only_beside_a_founder_that_has_never_had_a_gradient`.

@@ -9,4 +9,4 @@ Found by an independent test of the operator's tools, by a model. A lone worker 
 **Fix.** As soon as two runs that train have answered, it keeps the one with more jurors, or else the later step. Keeping the first to answer would
 prefer whichever is nearest. A run that answers only after the pull has begun to write is still not considered.
 
-Test: `tests/transfer/test_roster.py::test_of_two_runs_that_train_only_that_with_more_jurors_is_heard`.
+Test: `tests/transfer/test_roster.py::test_of_two_runs_that_train_only_that_with_more_proven_members_is_heard`.

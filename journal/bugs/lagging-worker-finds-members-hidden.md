@@ -12,4 +12,4 @@ knocker's own lag passed for a closed port.
 
 **What lost.** Ignoring every failure after a lag would never find a NAT from a machine that always lags.
 
-**Test.** `tests/group/test_service.py::test_a_worker_that_lags_does_not_find_a_reachable_member_hidden`
+**Test.** `tests/group/test_service.py::test_a_worker_that_lags_does_not_find_a_reachable_member_undialable`

@@ -13,4 +13,4 @@ since any partial partition would then cost its members their roles.
 **Cost.** One more trial connection for each replaced link to a voter.
 
 **Test.**
-`tests/lab/simulator/test_strangers.py::test_a_member_whose_address_lapses_is_found_hidden_and_the_lead_stays_with_another`
+`tests/lab/simulator/test_strangers.py::test_a_member_whose_address_lapses_is_found_undialable_and_the_lead_stays_with_another`

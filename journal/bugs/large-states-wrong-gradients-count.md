@@ -48,4 +48,4 @@ takes as long as a hash, and it changes how every step is decided. Holding updat
 
 **Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer. A large state that every update rewrites cannot afford two hashes in each step, and plain DDP checks nothing at all. Its flip is repaired within a turn.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_spot_comes`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes`

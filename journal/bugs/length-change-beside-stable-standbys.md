@@ -13,5 +13,5 @@ member and had yet to give a gradient. While only such members stand in the way,
 out with no error.
 
 Tests:
-`tests/group/test_jury.py::test_stable_standbys_and_members_with_no_gradient_do_not_keep_the_old_length`, and
+`tests/group/test_selecting.py::test_stable_standbys_and_members_with_no_gradient_do_not_keep_the_old_length`, and
 the one after it.

@@ -10,4 +10,4 @@ Subject: Group. Rank 3. Fixed.
 
 **Fix.** A worker with no current view tries those members too, after the rest.
 
-**Test.** `tests/lab/simulator/test_left_behind.py::test_a_worker_that_fell_behind_tries_the_hidden_members_once_the_open_one_has_left`
+**Test.** `tests/lab/simulator/test_left_behind.py::test_a_worker_that_fell_behind_tries_the_undialable_members_once_the_open_one_has_left`

@@ -10,4 +10,4 @@ Subject: Training. Rank 1. Fixed.
 
 **Fix.** [Offers are compared](../wrong-rates.md), and nobody is refused. A worker that pauses or is held keeps its say.
 
-**Test.** `tests/outer/test_verdict.py::test_a_minority_with_too_low_a_rate_holds_nobody_back_after_a_pause`.
+**Test.** `tests/outer/test_screening.py::test_a_minority_with_too_low_a_rate_holds_nobody_back_after_a_pause`.

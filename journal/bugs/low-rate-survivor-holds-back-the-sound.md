@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** A pair cannot tell which rate is meant. The higher worker's offers are held back and it is named in the log, but its rate is not changed.
 
-**Test.** `tests/outer/test_verdict.py::test_in_a_pair_the_higher_rate_is_named_and_counts_again_once_it_has_a_majority`.
+**Test.** `tests/outer/test_screening.py::test_in_a_pair_the_higher_rate_is_named_and_counts_again_once_it_has_a_majority`.

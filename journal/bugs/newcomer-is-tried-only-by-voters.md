@@ -16,5 +16,5 @@ span several NATs. If a hidden member tried all members, one that a partial part
 
 **Cost.** One trial connection from each hidden member for each newcomer.
 
-**Tests.** In `tests/lab/simulator/test_nat.py`, `test_a_newcomer_behind_the_only_voters_nat_is_found_hidden` and
+**Tests.** In `tests/lab/simulator/test_nat.py`, `test_a_newcomer_behind_the_only_voters_nat_is_found_undialable` and
 `test_a_newcomer_that_only_its_own_lab_can_dial_costs_no_gradient`. Both fail without the rule.

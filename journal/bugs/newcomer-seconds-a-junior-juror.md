@@ -11,4 +11,4 @@ member that was back from a repair. A sound newcomer differed from both. The ste
 
 **Cost.** In that case steps stop until the senior answers or is dropped.
 
-Tests: `tests/group/test_jury.py::test_an_audited_step_waits_while_the_jurors_heard_cannot_tell[.Aab]`, and that seed in `tests/lab/simulator/test_one_word.py`.
+Tests: `tests/group/test_selecting.py::test_an_audited_step_waits_while_the_proven_members_heard_cannot_tell[.Aab]`, and that seed in `tests/lab/simulator/test_one_word.py`.

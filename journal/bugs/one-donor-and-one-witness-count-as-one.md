@@ -13,4 +13,4 @@ They are independent of the witness, since the check asks two jurors about a bun
 
 **Cost.** None.
 
-**Test.** `tests/lab/simulator/test_one_word.py::test_one_jurors_bytes_and_anothers_root_are_two_words`
+**Test.** `tests/lab/simulator/test_one_word.py::test_one_proven_members_bytes_and_anothers_root_are_two_words`

@@ -25,5 +25,5 @@ was stopped after three tries, where it now asks the second.
 It costs such a join a trip through the open juror and one hash there, and two more messages in the group's
 protocol.
 
-Tests: `tests/lab/simulator/test_one_word.py::test_a_join_through_a_flipped_juror_does_not_return_its_state`, and
+Tests: `tests/lab/simulator/test_one_word.py::test_a_join_through_a_flipped_proven_member_does_not_return_its_state`, and
 the tests of a second juror after it.

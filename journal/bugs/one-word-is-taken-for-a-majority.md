@@ -20,4 +20,4 @@ unasked. Its five doubts otherwise stand, and still rest on the workers' own lin
 only juror's flip](only-jurors-flip-wins.md).
 
 Tests: `tests/lab/simulator/test_one_word.py`, and
-`tests/group/test_jury.py::test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since`.
+`tests/group/test_selecting.py::test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since`.

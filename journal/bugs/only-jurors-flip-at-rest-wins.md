@@ -26,4 +26,4 @@ step waits for the workers with no rank. If one holds the earlier root, the juro
 **Replaced** by [logged roots](../logged-roots.md). Every worker now seals its state, and the search for one bit is gone. It still undid a program's change
 of one bit. Now a sole trainer that changes its state beside one idle copy stops by name, whatever the change, and both states are kept.
 
-Tests: `test_the_only_jurors_flip_at_rest_does_not_beat_a_newcomers_right_state` and `test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby`, in `tests/lab/simulator/test_one_word.py`.
+Tests: `test_the_only_proven_members_flip_at_rest_does_not_beat_a_newcomers_right_state` and `test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby`, in `tests/lab/simulator/test_one_word.py`.

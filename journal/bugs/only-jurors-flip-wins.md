@@ -27,4 +27,4 @@ None was kept.
 
 **Since then** every worker checks itself ([logged roots](../logged-roots.md)), which mends a flip at rest of any size in a small or guarded state, during `commit` too. A flip inside `apply` cannot be decided. The juror goes on, and the newcomer writes its state to a rescue file.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer`

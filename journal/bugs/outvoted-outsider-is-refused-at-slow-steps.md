@@ -13,4 +13,4 @@ Subject: States. Rank 4. Fixed.
 
 **Fix.** The verdict names the donor too. A joiner that was outvoted together with its donor tries again for two minutes, and no other refusal is delayed.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_slow`
+**Test.** `tests/lab/simulator/test_self_check.py::test_an_outsider_that_is_outvoted_with_its_proven_member_joins_although_steps_are_slow`

@@ -15,4 +15,4 @@ less than any three.
 **Cost.** The seats may be spread over the regions up to 4 s later.
 
 **Test.**
-`tests/lab/simulator/test_seats.py::test_the_proposer_may_die_before_two_newcomers_are_found_hidden`
+`tests/lab/simulator/test_seats.py::test_the_proposer_may_die_before_two_newcomers_are_found_undialable`

@@ -15,4 +15,4 @@ manual promises it.
 last confirmed one stays beside it.
 
 **Test.**
-`tests/transfer/test_roster.py::test_a_checkpoint_takes_the_word_of_the_one_juror_that_can_be_dialled`
+`tests/transfer/test_roster.py::test_a_checkpoint_takes_the_word_of_the_one_proven_member_that_can_be_dialled`

@@ -16,4 +16,4 @@ An independent test, by a model, played it without those faults, and it failed a
 **Fix.** A copy whose donor is itself a mere copy has no known source, and adds no voice. Only the incarnation that is a member answers for a juror.
 
 **Tests.** `tests/transfer/test_roster.py::test_a_copy_of_a_mere_copy_is_no_second_witness` and
-`tests/lab/simulator/test_self_check.py::test_a_worker_that_has_restarted_under_a_jurors_name_seconds_no_checkpoint`
+`tests/lab/simulator/test_self_check.py::test_a_worker_that_has_restarted_under_a_proven_members_name_seconds_no_checkpoint`

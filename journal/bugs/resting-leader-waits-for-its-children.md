@@ -10,4 +10,4 @@ Subject: Group. Rank 2. Fixed.
 
 **Fix.** A member that rests waits for no child.
 
-**Test.** `tests/lab/simulator/test_bad_links.py::test_a_leader_that_rests_does_not_wait_for_its_hidden_children`
+**Test.** `tests/lab/simulator/test_bad_links.py::test_a_leader_that_rests_does_not_wait_for_its_undialable_children`

@@ -22,4 +22,4 @@ That seed passes if the later questions go to another member that the joiner hea
 
 **Fix.** A guarded state needs no second juror, since a joiner checks it against the [logged roots](../logged-roots.md). For any other, the joiner asks once more if it has heard during its wait that the group goes on. A juror that returns after that is still missed, and the first audit then finds the copy.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_second_proven_member_that_comes_within_reach_during_the_wait_is_asked`

@@ -19,4 +19,4 @@ also happens when a hash takes over 2 s. That cost was not measured.
 one juror's word, and its gradients count only after an audit.
 
 **Test.** `tests/lab/simulator/test_operator.py::test_and_the_juniors_if_the_copy_only_repeats_the_senior` and
-`tests/lab/simulator/test_one_word.py::test_jurors_that_died_silently_do_not_use_up_a_joiners_turns`
+`tests/lab/simulator/test_one_word.py::test_proven_members_that_died_silently_do_not_use_up_a_joiners_turns`

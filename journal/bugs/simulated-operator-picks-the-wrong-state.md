@@ -15,4 +15,4 @@ The simulated operator follows that advice. The judge is unchanged.
 
 **What failed.** The lineage at first included the worker's check of itself. But a survivor's root is hashed later than that check. In seed 1200027295 a juror flipped in between, its right copy seemed to differ from its seal, and the run began from the flipped state unasked.
 
-**Test.** `tests/lab/simulator/test_operator.py::test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy`, and the two tests after it.
+**Test.** `tests/lab/simulator/test_operator.py::test_an_operator_is_advised_to_take_the_senior_if_two_proven_members_vouched_for_its_copy`, and the two tests after it.

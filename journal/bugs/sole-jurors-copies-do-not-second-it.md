@@ -17,4 +17,4 @@ Today they win. That is worse than a tie which keeps every state, so it was undo
 
 **Fix.** That match counts only where the donor is the only juror, so that the rival had nobody else to match.
 
-**Test.** `tests/roots/test_rule.py::test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since`
+**Test.** `tests/roots/test_rule.py::test_copies_second_the_only_proven_member_against_a_member_that_has_matched_it_since`

@@ -10,4 +10,4 @@ is blamed, after a second's wait for a third. It then served no more in that pul
 Until the third answers, no rule can do better: a wrong donor and a wrong witness give the same two roots. The first test asked for that,
 and contradicted the one for a wrong donor. Blaming neither would fetch the same bytes from the same donor until the pull gave up its parts.
 
-Test: `tests/transfer/test_rolling_check.py::test_a_donor_that_was_blamed_while_the_third_juror_was_late_is_cleared_by_it`.
+Test: `tests/transfer/test_rolling_check.py::test_a_donor_that_was_blamed_while_the_third_proven_member_was_late_is_cleared_by_it`.

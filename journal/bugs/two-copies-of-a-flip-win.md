@@ -9,5 +9,5 @@ joiners copied it, and they won the audit.
 The audit could not tell which root came first. [The first root of a step](../first-root.md) has the fix, the
 options that lost and the costs.
 
-Tests: `tests/lab/simulator/test_one_word.py::test_a_jurors_first_root_stays_its_vote_against_copies_of_its_flip`,
+Tests: `tests/lab/simulator/test_one_word.py::test_a_proven_members_first_root_stays_its_vote_against_copies_of_its_flip`,
 and `test_one_copy_of_this_very_step_shows_that_its_donor_has_flipped_since` for the opposite order.

@@ -11,4 +11,4 @@ It then read the verdict, found its name there, and stopped with a message that 
 
 **Fix.** The verdict holds the incarnation of each worker that it stops, and a sidecar takes its own name out if that was another process.
 
-**Test.** `tests/lab/simulator/test_seniors.py::test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name`
+**Test.** `tests/lab/simulator/test_seniors.py::test_an_audit_result_does_not_stop_a_restarted_worker_of_the_same_name`

@@ -14,5 +14,5 @@ Reading the rule showed a second way. The first sync waited for a majority of th
 differ more than eightfold, the first sync waits for every trainer that is at work. If the wild workers alone move the run's first part, there is
 nothing to compare them with. The manual lists that limit.
 
-**Tests.** `tests/outer/test_verdict.py::test_two_wild_workers_do_not_vouch_for_each_other_before_anybody_is_trusted` and
+**Tests.** `tests/outer/test_screening.py::test_two_wild_workers_do_not_vouch_for_each_other_before_anybody_is_trusted` and
 `::test_wild_workers_gain_no_majority_by_reaching_the_first_sync_early`.
