@@ -59,7 +59,25 @@ class Load(Protocol):
 
 @runtime_checkable
 class State(Protocol):
-    """A training state. Both methods run on the training thread."""
+    """A training state. Both methods run on the training thread.
+
+    A state may also have any of these:
+
+    - `parts`, a `Parts` that never changes, so that it can be joined with no second copy. Its load
+      must then be a `state.parts.PartLoad`. Otherwise `unparted` may say why it has no parts.
+    - `touches(update)`, which names the parts that the update will write.
+    - `unit`, the word for one update in `status`, the metrics and checkpoints. By default "step".
+    - `prepare()`, which is called by `found` and at the start of a pull. If it returns the state's
+      tensors, the donors get their orders a round trip sooner.
+    - `restore(saved)`, which loads a `state.restoring.Saved` checkpoint by rules of its own.
+    - The methods of `worker.joining.reseeding.Reseedable`, which keep a standby's seeded state
+      recent.
+
+    For memory that the host cannot address, a capture and a load may have `store()`, which returns
+    a `state.store.Store`. A capture may have `arrangement()`, a hash of its tensors' strides and
+    overlaps, and a join in parts starts again if that changes. A load may have
+    `stored(start, stop)`, which is called once for all of its bytes, before `finish`.
+    """
 
     def capture(self) -> Capture:
         """Called after every step, so it must be cheap: references, not copies."""

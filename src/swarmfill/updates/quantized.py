@@ -1,4 +1,4 @@
-"""Reads the rows of a quantized run. docs/api.md gives their format."""
+"""Reads the rows of a quantized run. docs/reference.md gives their format."""
 
 from __future__ import annotations
 
