@@ -25,32 +25,32 @@ from swarmfill.roots.claims import Claim
 
 class Finding(NamedTuple):
     root: bytes | None
-    """None if that cannot be told, or if nobody holds the right one. Everybody then stops."""
+    """The right root. None if that cannot be told or nobody holds it, and everybody then stops."""
     holders: tuple[Claim, ...] = ()
-    """Those whose states have it now."""
+    """The claims of the workers whose states have that root now."""
     authors: tuple[str, ...] = ()
-    """One name for each independent vote that it has, the holders first."""
+    """One name for each independent vote for that root, the holders first."""
     repaired: tuple[str, ...] = ()
     stopped: tuple[str, ...] = ()
-    """They differ, and keep their copies."""
+    """The workers that differ, and must stop and keep their copies."""
     seconded: int | None = None
-    """From this step on, two of its independent votes have each computed it."""
+    """The step from which two workers have each computed the root independently."""
     lead: int = 0
-    """How many more independent votes that have a say it has than the next root."""
+    """By how many independent votes the root leads the next, counting only those with a say."""
     senior: bool = False
-    """The longest-serving proven member has computed it."""
+    """The longest-serving proven member has computed the root."""
     contested: bool = False
     """Another root has been computed, or may have been."""
     opposed: bool = False
-    """By somebody who has a say."""
+    """Another root has been computed by a worker who has a say."""
     damaged: bool = False
-    """It was computed from a state that had changed, and stands only for want of a better one."""
+    """The root comes from a state that had changed, and stands only for want of a better one."""
     restless: bool = False
     """The only trainer is stopped, because its state has changed outside `apply`."""
 
     @property
     def firm(self) -> bool:
-        """Nobody who is yet to be heard could overturn it."""
+        """Whether the finding stands, whatever those who are yet to be heard may say."""
         return self.senior and len(self.authors) > 1
 
 
@@ -60,7 +60,7 @@ class _Candidate(NamedTuple):
     claims: list[Claim]
     authors: tuple[str, ...]
     say: int
-    """The independent votes that cannot be blamed on an `apply` which has never matched."""
+    """How many of its independent votes have a say. See `_has_say`."""
     trains: bool
     """It has a member with a proven `apply`. A standby alone does not stop the run with a tie."""
     seniority: float
@@ -108,13 +108,13 @@ def _left(claim: Claim, logged: bytes) -> Claim:
 
 
 def _moved_together(step: int, claims: Sequence[Claim]) -> bool:
-    """Two have come to one new root by themselves, so it is the program that changes the state."""
+    """Whether two workers changed to the same new root, which shows that the program did it."""
     new = {each.root for each in claims if each.lineage.changed and not each.lineage.guarded}
     return any(len(_candidate(step, root, claims).authors) > 1 for root in new)
 
 
 def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
-    """It differs from what its donor had sealed, though the donor may not have noticed yet."""
+    """Whether a copy differs from what its donor sealed. The donor may not have noticed yet."""
     if claim.lineage.since <= step:
         return False
     donors = (each for each in claims if each.name == claim.lineage.donor and each.lineage.sealed)
@@ -124,7 +124,8 @@ def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
 def _sole_trainer(
     changed: Sequence[Claim], claims: Sequence[Claim], holders: Sequence[Claim]
 ) -> str:
-    """Its program may have made the change, and one idle copy cannot show that it did not."""
+    """The only trainer, if its state changed and it must stop. Its program may have made the
+    change, and one idle copy cannot show that it did not."""
     trainers = [each for each in claims if each.trains]
     if len(trainers) != 1 or len(holders) != 1 or trainers[0] not in changed:
         return ""
@@ -190,7 +191,7 @@ def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:
 
 
 def _has_say(step: int, claim: Claim) -> bool:
-    """No untried part of its `apply` has run since its state was verified."""
+    """Whether no untried part of the worker's `apply` has run since its state was verified."""
     return claim.proven or claim.lineage.idle or claim.lineage.matched == step
 
 

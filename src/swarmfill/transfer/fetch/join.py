@@ -33,12 +33,12 @@ Task = Generator[Callable[[], Any] | None, Any, T]
 PATIENCE_S = 10.0
 """How long to keep trying members that are unreachable or not ready."""
 FIRST_ANSWER_S = 30.0
-"""For members that answer pings but have no step for us, as during a long `apply`."""
+"""How long to wait for members that answer pings but have no step yet, as in a long `apply`."""
 ROOM_S = 600.0
-"""Live donors may have lent all of a tight budget to another pull, for as long as that takes."""
+"""How long to wait for room. Donors may have lent all of a tight budget to another pull."""
 _MAX_BAD_BLOCKS = 3
 _PEER_STREAMS = 24
-"""To all other joiners together, though each gets one."""
+"""How many streams go to all other joiners together. Each joiner gets at least one."""
 _TICK_S_PER_JOINER, _CROWDS_TICK_S = 0.0015, 0.035
 _FEW_JOINERS = 2
 _HELD_S = 0.05
@@ -63,7 +63,7 @@ class Restart(Exception):
 
 
 class RunReplaced(JoinRefused):
-    """It had begun to load a run that has stopped for good, and another goes on in its place."""
+    """The run that was being loaded has stopped for good, and another goes on in its place."""
 
 
 class Outline(NamedTuple):
@@ -82,7 +82,7 @@ class Target(Protocol):
     """The state that is being loaded. Its methods may take long."""
 
     hashes: dict[int, bytes]
-    """Of each part group's blocks, when its root was last taken."""
+    """The hashes of each part group's blocks, as of when its root was last taken."""
 
     def guess(self, whole: bool) -> Shape | None:
         """The shape of the state as it is now, which is likely to be the group's."""
@@ -99,16 +99,16 @@ class Target(Protocol):
         """The part groups that an update of these parts writes. None for all."""
 
     def settle(self, part_groups: Sequence[int]) -> tuple[str, ...]:
-        """These are complete. Returns the names of their parts."""
+        """Marks these part groups as complete, and returns the names of their parts."""
 
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
-        """Of the real arrays: as loaded and with the outline's values, or else as they are now."""
+        """Hashes the real arrays: as loaded and with the outline's values, or as they are now."""
 
     def arrangement(self) -> bytes:
         """A hash of the real arrays' strides and overlaps. Asked only if a witness gave its own."""
 
     def is_ruined(self, outline: Outline) -> bool:
-        """Its seeded state has a NaN, which is the only damage that one copy can show."""
+        """Whether the outline's seeded state has a NaN, the only damage that one copy can show."""
 
     def finish(self, outline: Outline) -> None: ...
 
@@ -117,12 +117,12 @@ class Calls(NamedTuple):
     """What the caller does for a pull, on its own thread."""
 
     pinned: Callable[[bytes, int, Sequence[str], int], None] = lambda *_: None
-    """Before the first write. Gets the run, the step, those who may have it, and the size."""
+    """Is called before the first write, with the run, the step, its likely holders and the size."""
     progressed: Callable[[Progress], object] = lambda _: None
     offer: Callable[[int, tuple[tuple[int, int], ...] | None, Versions], None] = lambda *_: None
     """Serves other joiners this step, but for the shards that are lacking. None ends that."""
     claim: Callable[[tuple[int, ...]], None] = lambda _: None
-    """Tells them which part groups are on their way here. Unlike the others, a tick calls it."""
+    """Tells other joiners which part groups are on their way here. It alone is called by a tick."""
 
 
 def outside(work: Callable[[], T]) -> Task[T]:
@@ -182,7 +182,7 @@ class Join:
 
     @property
     def _held(self) -> bool:
-        """The caller is slow to take a report, as when it makes way for the group's updates."""
+        """Whether the caller is slow to take a report, as when it makes way for updates."""
         return self.now - self._held_since > _HELD_S
 
     def tick(self, now: float) -> None:
@@ -224,7 +224,7 @@ class Join:
         return kind(self.roster.explain(what), self.changed)
 
     def _stage(self, ledger: Ledger, batch: int = 1) -> Planner:
-        """Orders may go at once. Their blocks wait in the streams until `_attach`."""
+        """Starts a new planner. Orders may go at once, and their blocks wait for `_attach`."""
         self._ledger.seal()
         self._ledger, self._sink_number, self._sink = ledger, next(_sinks), None
         self._planner, self._suppliers = self._new_planner(batch), {}
@@ -246,9 +246,9 @@ class Join:
             yield from self._wait()
             if self.now - began > FIRST_ANSWER_S:
                 raise self._refusal(f"no member had a step to give within {FIRST_ANSWER_S:.0f} s")
-        return (yield from self._pinger(self._outline))
+        return (yield from self._replace_if_ruined(self._outline))
 
-    def _pinger(self, outline: Outline) -> Task[Outline]:
+    def _replace_if_ruined(self, outline: Outline) -> Task[Outline]:
         """Replaces a ruined outline with another member's, if a sound one comes soon."""
         if not (yield from outside(lambda: self._target.is_ruined(outline))):
             return outline

@@ -1,5 +1,4 @@
-"""How far a worker's own state and `apply` can be believed, and what an audit result means for
-it."""
+"""How far a worker's state and `apply` have been checked, and what it does after an audit."""
 
 from __future__ import annotations
 
@@ -15,7 +14,7 @@ from swarmfill.worker.checking.self_check import SelfCheck
 log = logging.getLogger(__name__)
 
 MAX_STRIKES = 3
-"""One wrong digest may be a flipped bit. This many in a row are `apply`'s doing."""
+"""One wrong root may be a flipped bit. This many in a row mean that `apply` differs."""
 _REPRODUCIBLE = (
     "`apply` must give the same bits on every worker, and nothing else may change the state. "
     "Look for random numbers, threaded sums, and different CPUs, GPUs or library versions."
@@ -32,30 +31,31 @@ _CHANGED = "At step %d, the state of %s changed outside `apply`, and it will sto
 class Remedy(enum.Enum):
     REPAIR = enum.auto()
     DISPUTE = enum.auto()
-    """Follow on, and ask for an audit that hears this copy."""
+    """Keep following the group, and ask for an audit that includes this copy."""
     WAIT = enum.auto()
-    """It has changed since it gave the root, which perhaps no other holds now. It follows on, and
-    the next audit finds it a donor or stops it."""
+    """Keep following. The state has changed since this worker reported its root, and perhaps no
+    other holds that root now. The next audit finds the worker a donor, or stops it."""
 
 
 class VerificationStatus:
     def __init__(self, name: str, check: SelfCheck) -> None:
         self._name, self._check = name, check
         self.proven = False
-        """Its own `apply` has given the same bytes as the group's."""
+        """This worker's own `apply` has given the same bytes as the group's."""
         self.confirmed = False
         """An audit has found this copy right. Its witnesses may have run another program."""
         self.idle_since: int | None = None
-        """The step at which it was copied, until it applies an update that has a gradient."""
+        """The step at which the state was copied. None once an update with a gradient is
+        applied."""
         self.strikes = 0
         self.disputes = self._lone = False
         self._since, self._matched, self._donor = 0, 0, ""
         self._witnesses: set[str] = set()
         self._overruled = False
         self._parted = False
-        """It has differed from the group's state since it last matched it."""
+        """The state has differed from the group's since the two last matched."""
         self.owes_dissent = False
-        """It has yet to tell the group so."""
+        """The worker has yet to report that difference to the group."""
 
     @property
     def lineage(self) -> Lineage:
@@ -66,25 +66,26 @@ class VerificationStatus:
         return self._check.described(copied)
 
     def is_unchecked(self, has_trained: bool = True) -> bool:
-        """Its gradients may count only on an audited step."""
+        """Whether this worker's gradients may count only on an audited step."""
         is_sure = self.confirmed and (self.proven or not has_trained)
         return self.disputes or self._check.changed or not is_sure
 
     @property
     def is_overruled(self) -> bool:
-        """Two independent votes were against its state, which it keeps only in case another has the
-        same."""
+        """Whether two independent votes were against this state. The worker keeps it only in case
+        another turns out to have the same."""
         return self._overruled and self.disputes
 
     def founded(self, step: int) -> None:
-        """A run starts from this state."""
+        """Records that a run starts from this state."""
         self.proven = self.confirmed = True
         self.disputes, self._since, self._matched = False, 0, step
 
     def copied(self, step: int, witnesses: Sequence[str] = (), backed: bool = False) -> None:
-        """It may have had only one witness in a group of many, if the rest are behind NAT.
+        """Records that the state was pulled at `step`, and that `witnesses` confirmed its root.
 
-        `backed`: the bytes came from others than that witness, and so are a second word.
+        Even a large group may give only one witness, if the rest are behind NAT. `backed` means
+        that other donors sent the bytes, which counts as a second confirmation.
         """
         self.disputes = self.confirmed = False
         self.idle_since = step if self._matched <= step else None
@@ -92,13 +93,13 @@ class VerificationStatus:
         self._since, self._donor = step + 1, witnesses[0] if self._lone else ""
 
     def seconded(self, step: int, applied: bool) -> None:
-        """Another proven member than its donor has the same root, so it has neither one's flipped
-        bit."""
+        """Records that a second proven member has this root, so the copy inherited no flip."""
         self._lone, self._since = False, 0
         self.matched(step, applied)
 
     def note(self, standing: Standing | None) -> None:
-        """A copy that two proven members vouched for has neither one's flipped bit."""
+        """Works out from `standing` whether the copy depends on one donor. A copy that two proven
+        members confirmed cannot have inherited a flipped bit."""
         if self._lone:
             return
         if standing and self._since and (standing.step < self._since or not self._donor):
@@ -106,14 +107,17 @@ class VerificationStatus:
             self._donor = self._donor or self._voucher(standing.sole_proven_member)
 
     def _voucher(self, sole_proven_member: str) -> str:
-        """That proven member, unless only former proven members vouched for this copy. It may
-        differ from them."""
+        """Whom the copy depends on: the only proven member, unless only former ones confirmed the
+        copy. Today's member may differ from those, so one of them is named instead."""
         if sole_proven_member and self._witnesses and sole_proven_member not in self._witnesses:
             return min(self._witnesses)
         return sole_proven_member
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
-        """A mere copy proves nothing of `apply`, and nor does a step that was skipped."""
+        """Records that the state had the group's root at `step`.
+
+        That proves `apply` only if `applied`. A mere copy or a skipped step proves nothing of it.
+        """
         self.disputes = self._parted = self.owes_dissent = self._overruled = False
         self._matched = step
         if audit:  # Unlike one proven member's word, an audit result is the same for everybody.
@@ -122,8 +126,7 @@ class VerificationStatus:
             self.strikes, self.proven = 0, True
 
     def scrubbed(self, step: int, is_proof: bool) -> None:
-        """From `step` on, scrub ranges of what its own `apply` made have matched and covered the
-        state."""
+        """Records that the scrub ranges from `step` on have matched, and have covered the state."""
         self.confirmed, self._matched = True, max(self._matched, step)
         if is_proof:
             self.strikes, self.proven = 0, True
@@ -133,12 +136,15 @@ class VerificationStatus:
         return self.strikes == MAX_STRIKES - 1
 
     def heard(self, audit_result: AuditResult) -> None:
-        """Copies on the word of workers that run another program say nothing of `apply`."""
+        """Forgives the strikes if this copy's witnesses turn out to run another program."""
         if self._witnesses.intersection(audit_result.against):
             self.strikes = min(self.strikes, 1)
 
     def remedy(self, audit_result: AuditResult, ranked: bool, senior_missed: int = 0) -> Remedy:
-        """For a state that differs from it. Raises `NotReproducible` if the copy must be kept."""
+        """What to do with a state that differs from the audit's root.
+
+        Raises `NotReproducible` if the worker must stop and keep its copy.
+        """
         if self._name in audit_result.against:
             raise (
                 _one_against_one(audit_result)
@@ -165,9 +171,9 @@ class VerificationStatus:
         return True
 
     def strike(self, what: str, inherited: bool = False) -> None:
-        """Raises `NotReproducible` if another copy would not help.
+        """Counts a mismatch. Raises `NotReproducible` if another copy would not help.
 
-        An `inherited` state is still just what its donors gave, which says nothing of `apply`.
+        An `inherited` state is still just what its donors gave, so it says nothing about `apply`.
         """
         self.strikes = max(self.strikes, 1) if inherited else self.strikes + 1
         self.proven = self.disputes = False

@@ -21,7 +21,8 @@ T = TypeVar("T")
 
 MAX_JOIN_PULLS = 4
 _GAIN_STEPS = 80
-"""A replay that takes 95% of a step gains one in 20, and rounds see that only roughly."""
+"""Replay gives up after so many steps with no gain. One that takes 95% of a step gains one in
+20."""
 _RETRY_S = 1.0
 
 
@@ -32,7 +33,7 @@ class Joining:
         self._verifying = verifying
 
     def join(self, standby: bool = False) -> Flow[None]:
-        """Ends as a verified member, or for a standby as a verified learner."""
+        """Makes this worker a verified member, or a verified learner if it is a standby."""
         life = self._life
         trouble: Reload | None = None
         changed = False
@@ -58,8 +59,8 @@ class Joining:
         raise JoinRefused(str(trouble), state_changed=True)
 
     def _pull_as_joiner(self, trouble: Reload | None) -> Flow[None]:
-        """One that was outvoted together with its donor has to wait until that is a proven member
-        again."""
+        """Pulls the state. If this worker was outvoted together with its donor, it keeps trying
+        until that donor is a proven member again."""
         give_up_at = (yield effects.Clock()) + 2 * PATIENCE_S
         while True:
             try:
@@ -72,7 +73,8 @@ class Joining:
                 yield from self.back_off()
 
     def back_off(self, wait_s: float = 0.0) -> Flow[None]:
-        """Before another try. A mere step changes nothing about a refusal, but other news may."""
+        """Waits before another try. Any news but a step ends the wait, since it may lift the
+        refusal."""
         end = (yield effects.Clock()) + max(wait_s, _RETRY_S)
         while (left_s := end - (yield effects.Clock())) > 0:
             self._life.news += (news := (yield effects.Receive(left_s)))
@@ -144,6 +146,7 @@ class Joining:
         yield from self._verifying.accept_copy()
 
     def _require_going(self, answer: T) -> T:
+        """Returns `answer`, or raises if the answer says that the pull cannot go on."""
         if isinstance(answer, events.Behind):
             raise self._life.fall_behind(answer)
         if isinstance(answer, effects.Spoiled):

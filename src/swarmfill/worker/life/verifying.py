@@ -37,7 +37,7 @@ class Verifying:
 
     @property
     def _follows_the_log(self) -> bool:
-        """Its parts have the last logged roots, so no witness has to hash the whole state."""
+        """Whether this worker's parts have the last logged roots, so that no witness is needed."""
         life = self._life
         check, table = life.check, life.table
         if not (check.parts and life.is_verified) or check.changed:
@@ -64,10 +64,10 @@ class Verifying:
         yield effects.Clock("verify")
 
     def _second_proven_member_agrees(self) -> Flow[bool]:
-        """True too if the group has no second proven member. If one differs, only an audit can
-        rule.
+        """Whether a proven member other than the donor has this copy's root, or the group has no
+        other. If the roots differ, only an audit can say which is right.
 
-        No wait is long or fails, since this copy may have become the last.
+        No wait here is long or raises, since this copy may have become the last one.
         """
         life = self._life
         life.has_one_witness = False
@@ -95,8 +95,8 @@ class Verifying:
         return not life.verification.disputes
 
     def _ask_other_proven_members(self, end: float) -> Flow[None]:
-        """A few proven members in turn, each once the last has declined or been silent for a
-        while."""
+        """Asks a few proven members for their roots. The next is asked once the last has declined,
+        or has been silent for a while."""
         life = self._life
         asked, earlier = 0, len(self._answers)
 
@@ -148,7 +148,10 @@ class Verifying:
         yield from self._await_audit_result()
 
     def _fetch_roots(self, count: int) -> Flow[tuple[int, list[bytes]] | None]:
-        """None once no witness is needed. It answers audits between tries, and may break a tie."""
+        """Returns a step and the witnesses' roots of it, or None once no witness is needed.
+
+        The worker answers audits between tries, since its root may break a tie.
+        """
         life = self._life
         give_up_at = (yield effects.Clock()) + _WITNESS_S
         while True:
@@ -169,16 +172,16 @@ class Verifying:
 
     @property
     def _has_passed_an_audit(self) -> bool:
-        """Since it was dropped. Proven members that it cannot dial still send it the records."""
+        """Whether an audit has confirmed this copy since the worker was dropped. The worker hears
+        audits even if it can dial no proven member."""
         life, own = self._life, self._life.verification
         is_back = life.is_verified and not (life.is_joining or own.is_unchecked())
         return is_back and own.lineage.matched > life.repair_step
 
     def _await_audit_result(self) -> Flow[None]:
-        """A verified copy is not given up on what a few proven members say, but only after an
-        audit.
+        """Waits for an audit to settle a dispute. Only an audit can overrule a verified copy.
 
-        One with a rank is heard only through its gradients, so it must go on to compute one.
+        A worker with a rank reports its root with its gradient, so it returns and computes one.
         """
         life = self._life
         first = step = life.step

@@ -41,11 +41,11 @@ class Staged:
     reached: int
     """How many batches of the lease the trainer had been through."""
     moves: buffers.Values
-    """Of the sync's window of the buffers."""
+    """How far the buffers in this sync's window have moved."""
     offer: Offer | None = None
     clipped_to: float = 0.0
     kept: bool = False
-    """If it misses its sync, its work goes out with the part's next one."""
+    """If the copy misses its sync, its work goes out with the part's next sync."""
 
     @property
     def encoded(self) -> bool:
@@ -53,12 +53,12 @@ class Staged:
 
     @property
     def spoiled(self) -> bool:
-        """It has turned out not to be finite."""
+        """Whether the offer has turned out not to be finite."""
         return bool(self.offer and not math.isfinite(self.offer.size))
 
 
 class Offers:
-    """One worker's, for one thread at a time. The batches are `dealt` if there is a sampler."""
+    """Makes one worker's offers, on one thread at a time. `dealt` says that there is a sampler."""
 
     def __init__(
         self, name: str, synced: Synced, schedule: Schedule, history: History, dealt: bool
@@ -66,7 +66,7 @@ class Offers:
         self._name, self._synced, self._schedule = name, synced, schedule
         self._history, self._dealt = history, dealt
         self.are_plain = True
-        """Nothing was clipped, muted or held back in those that were made since this was set."""
+        """No offer has been clipped, muted or held back since this was last set."""
 
     def forecast(self, sync: int, staged: Staged) -> tuple[Rows | None, float]:
         """The rows and weight that `make` will give if the offers stay plain."""
@@ -77,7 +77,7 @@ class Offers:
         return offer.rows, self._weight(staged.work)
 
     def make(self, sync: int, staged: Staged | None) -> tuple[Entry, Rows | None]:
-        """What to say about that sync, and the rows to send for it, if any."""
+        """Returns the header's entry for that sync, and the rows to send for it, if any."""
         part, memory = self._schedule.part(sync), self._synced.memory
         offer = self.encode(sync, staged) if staged else None
         if not (staged and offer) or staged.spoiled:

@@ -48,23 +48,24 @@ class News:
 
     syncs: int
     shifts: dict[int, torch.Tensor | None] = field(default_factory=dict)
-    """By part. None if the live weights must start again from the group's."""
+    """What to add to each part. None if its live weights must start again from the group's."""
     unsent: dict[int, Work] = field(default_factory=dict)
-    """By part, that of a copy which missed its sync. The model still has those steps."""
+    """By part, the work of a copy that missed its sync. The model still has those steps."""
     last: Outcome | None = None
     reloaded: bool = False
     held: bool = False
-    """Its offer was too large, so the trainer must drop all that it has yet to send."""
+    """This worker's offer was too large, so the trainer must drop all that it has yet to send."""
     renew: bool = False
-    """It must reset its inner optimizer."""
+    """The trainer must reset its inner optimizer."""
     finished: bool = False
     """The sampler has nothing left, and all that was trained has been sent."""
 
 
 class StreamingSyncThread(SyncThread):
-    """`hand` reads this worker's from the state, and gives None without a sampler.
+    """Takes part in the group's steps while the trainer goes on training.
 
-    With one, no step is dropped unless its lease ends too, so that the batch is dealt again.
+    `hand` reads this worker's dealt batches from the state, and gives None without a sampler. With
+    a sampler, an inner step is dropped only together with its lease, so its batch is dealt again.
     """
 
     def __init__(
@@ -81,7 +82,7 @@ class StreamingSyncThread(SyncThread):
         self._void: int | None = None
         self._ruined = False
         self._outsized = False
-        """It has been held, and the trainer has yet to start again."""
+        """This worker's offer was held back as too large, and the trainer has yet to restart."""
         self._lagging: tuple[str, ...] = ()
         self._take_hand()
         self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
@@ -92,15 +93,15 @@ class StreamingSyncThread(SyncThread):
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
         self._batch: Span | None = None
-        """The one that the step which is being timed began with. The header moves on sooner."""
+        """The batch that the step which is being timed began with. The header moves on sooner."""
         self._resting = False
         self.fell_short = False
-        """It has left without a due sync or repair, and no error has told the program so."""
+        """The worker left before a due sync or repair, and no error has told the program so."""
         self._packer = Packer()
         self._early = EarlyOffers(core, self._offers, self._changed, self._staged, self._due_at)
         self._pace.is_pipelined = synced.offer_bytes >= early.LEAST_BYTES
         self._syncs_after: int | None = None
-        """In the step after the coming one. Every worker must know that before it gives early."""
+        """How many syncs the step after the next carries. An early offer needs to know that."""
         self._take_length()
 
     # The training thread.
@@ -123,14 +124,15 @@ class StreamingSyncThread(SyncThread):
                 self._wait(lambda: self.lease != Lease())
 
     def await_sound(self) -> bool:
-        """Until the damaged parts are repaired. False if a notice of preemption comes first."""
+        """Waits until the damaged parts are repaired. False if a preemption notice comes first."""
         with self._changed, contextlib.suppress(GaveUp):
             self._wait(lambda: not self._synced.seals.damaged)
             return True
         return False
 
     def tell(self, header: Header, resting: bool) -> None:
-        """Comes before `stage`, so that no offer holds a batch that has yet to be reported."""
+        """Sets the header to send. Call it before `stage`, so that no offer holds a batch that has
+        yet to be reported."""
         with self._changed:
             self._header, self._resting = header, resting
 
@@ -153,14 +155,14 @@ class StreamingSyncThread(SyncThread):
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
     def stage(self, sync: int, staged: Staged) -> bool:
-        """False if the copy comes too late."""
+        """Queues a part's copy for its sync. Returns False if the copy comes too late."""
         with self._changed:
             if in_time := sync >= self._news.syncs and not self._outsized:
                 self._staged[sync] = staged
             return in_time
 
     def give_up_lease(self, ruined: bool) -> None:
-        """From either thread. The trainer then waits for a new one, and starts again."""
+        """Ends this worker's lease, from either thread. The trainer then waits for a new one."""
         with self._changed:
             if self.lease and self.lease != Lease():
                 self._void, self._ruined, self.lease = self.lease.number, ruined, Lease()
@@ -192,7 +194,7 @@ class StreamingSyncThread(SyncThread):
             self._changed.notify_all()
 
     def _flush(self) -> None:
-        """Sees through the syncs that are due, so that workers who stop together agree."""
+        """Waits for the syncs that are due, so that workers who stop together agree."""
         while self._steps_left() <= 0 and not (self._reverted or self._gave_up):
             if not self._another_sync():
                 break
@@ -232,7 +234,7 @@ class StreamingSyncThread(SyncThread):
             self._synced.kept = {sync for sync, staged in self._staged.items() if staged.kept}
 
     def applied(self, outcome: Outcome) -> None:
-        """Comes at the end of `apply`."""
+        """Passes the step's outcome on to the trainer. It is called at the end of `apply`."""
         name, put_off = self._core.name, outcome.put_off
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
@@ -256,7 +258,7 @@ class StreamingSyncThread(SyncThread):
             self._changed.notify_all()
 
     def _pass_on(self, sync: Sync) -> None:
-        """Leaves word for the trainer of what the sync means for that part's live weights."""
+        """Tells the trainer what the sync means for that part's live weights."""
         name, part = self._core.name, self._schedule.part(sync.number)
         staged = self._staged.pop(sync.number, None)
         if name in sync.counted:
@@ -364,12 +366,12 @@ class StreamingSyncThread(SyncThread):
         return header, *self._packer.pack(offers)
 
     def _fitting(self, syncs: int) -> int:
-        """So many, or as many as one step may carry."""
+        """Limits a number of syncs to what one step may carry."""
         syncs = min(syncs, early.MOST_SYNCS) if self._pace.is_pipelined else syncs
         return min(max(syncs, 1), self._schedule.most_syncs(self._synced.offer_bytes))
 
     def _take_length(self) -> None:
-        """The group's last step has fixed that of the next, as the median of the requests."""
+        """Reads how many syncs the next step carries, which is the median of what workers asked."""
         with self._changed:
             self._pace.syncs = max((self._core.next_length or 0) // self._synced.offer_bytes, 1)
             self._synced.syncs_in_step = self._pace.syncs
@@ -393,11 +395,11 @@ class StreamingSyncThread(SyncThread):
         )
 
     def _is_leased(self) -> bool:
-        """False once its lease has gone. Its copies may then hold batches that are another's."""
+        """False once the lease has gone, since staged copies may then hold another's batches."""
         return not self.lease or self.lease.number == self._header.report.lease >= 0
 
     def _steps_left(self, syncs: int = 1) -> int:
-        """Until so many further syncs are due.
+        """The inner steps until so many further syncs are due.
 
         A trainer that is behind skips ahead to the last sync with its present step.
         """
