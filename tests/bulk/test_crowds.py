@@ -8,7 +8,7 @@ import pytest
 
 from swarmfill.bulk import blocks, streams
 from swarmfill.bulk.flow import Flow, Intake, Reading
-from swarmfill.bulk.rates import Meter
+from swarmfill.bulk.rates import RateMeter
 from swarmfill.transfer.serve import donor
 from swarmfill.transfer.ticks import Coalesced
 
@@ -42,7 +42,7 @@ def test_few_cores_open_few_streams(monkeypatch):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_a_steady_rate_is_read_as_that_however_late_the_readings(seed):
-    draw, meter, now, rate = random.Random(seed), Meter(), 0.0, 2e8
+    draw, meter, now, rate = random.Random(seed), RateMeter(), 0.0, 2e8
     for _ in range(200):
         now += draw.choice([0.002, 0.002, 0.005, 0.03])
         meter.observe(now, int(now * rate), 0.002, busy=True, paced=False)

@@ -6,13 +6,13 @@ import random
 
 import pytest
 
-from swarmfill.bulk.earliest_finish import Line, deal, level_s
+from swarmfill.bulk.earliest_finish import ArrivalLine, deal, level_s
 
 
 def draw(seed, most_donors):
     dice = random.Random(seed)
     return dice, [
-        Line(dice.choice([0, dice.uniform(-0.01, 0.3)]), 10 ** dice.uniform(-5, -1))
+        ArrivalLine(dice.choice([0, dice.uniform(-0.01, 0.3)]), 10 ** dice.uniform(-5, -1))
         for _ in range(dice.randint(1, most_donors))
     ]
 
@@ -49,6 +49,10 @@ def test_the_level_is_within_a_shard_of_the_rules_own_counts():
 
 
 def test_nobody_gets_more_than_it_has_room_for():
-    lines = {"fast": Line(0, 1, room=3), "slow": Line(0, 10, room=2), "full": Line(0, 0.1, room=0)}
+    lines = {
+        "fast": ArrivalLine(0, 1, room=3),
+        "slow": ArrivalLine(0, 10, room=2),
+        "full": ArrivalLine(0, 0.1, room=0),
+    }
     assert deal(4, lines) == ({"fast": 3, "slow": 1}, 10)
     assert deal(6, lines) == ({}, math.inf)

@@ -99,12 +99,12 @@ def test_blocks_may_come_in_any_order_and_again(seed, monkeypatch):
 
 def test_a_malformed_manifest_with_a_right_checksum_is_refused_or_adds_up():
     description = Description((Tensor("w", "uint8", (9,), 9),), b"", b"")
-    sound = manifest.Manifest(
+    sound = manifest.BucketManifest(
         id="a" * 32,
         saved_at_s=1.0,
         not_finite={"w": (1, 0)},
         metadata=form.metadata_of(form.Contents(description, 1, b"run", b"root")),
-        parts=[manifest.Part(1, "", [(4, 5), (None, 2), (0, 4)])],
+        parts=[manifest.DataObject(1, "", [(4, 5), (None, 2), (0, 4)])],
     )
     chance, refused = random.Random(1), 0
     for _ in range(2000):

@@ -110,7 +110,9 @@ def plans(monkeypatch, *answers):
 
 def holding(address, step, state):
     held = step, root_of(Tree(state).capture())
-    return salvage.Plan([address], [salvage.Copy(held, {"donor": address, "other": address})])
+    return salvage.SalvagePlan(
+        [address], [salvage.SalvageCopy(held, {"donor": address, "other": address})]
+    )
 
 
 def test_other_bytes_than_were_chosen_are_not_saved(donor, monkeypatch):  # noqa: F811
@@ -122,14 +124,14 @@ def test_other_bytes_than_were_chosen_are_not_saved(donor, monkeypatch):  # noqa
 
 def test_a_group_that_goes_on_meanwhile_is_saved_as_any_other(donor, monkeypatch):  # noqa: F811
     address = donor.server.address
-    plans(monkeypatch, holding(address, 1, noise(2)), salvage.Plan([address]))
+    plans(monkeypatch, holding(address, 1, noise(2)), salvage.SalvagePlan([address]))
     donor.pull(2, noise(1))
     donor.assert_holds(2, noise(1))
 
 
 def test_one_workers_word_is_weighed_if_the_group_has_stopped_since(donor, monkeypatch):  # noqa: F811
     address = donor.server.address
-    plans(monkeypatch, salvage.Plan([address]), holding(address, 1, noise(1)))
+    plans(monkeypatch, salvage.SalvagePlan([address]), holding(address, 1, noise(1)))
     assert donor.pull(1, noise(1))[0].witnesses == ("donor", "other")
 
 

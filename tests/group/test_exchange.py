@@ -184,7 +184,7 @@ def test_an_owner_dies_with_half_of_its_stripes_sent(tmp_path, monkeypatch):
 
 def test_a_plan_that_fails_has_let_go_of_its_memory_when_the_next_takes_some(tmp_path, monkeypatch):
     monkeypatch.setattr(exchanger, "_RELEASE_S", 0.5)
-    init, jobs, held = exchanger.Job.__init__, [], []
+    init, jobs, held = exchanger.SumJob.__init__, [], []
 
     async def story(group, workers):
         own = workers[0].service._exchanger
@@ -195,7 +195,7 @@ def test_a_plan_that_fails_has_let_go_of_its_memory_when_the_next_takes_some(tmp
                 jobs.append((exchange.plan.round, weakref.ref(update.obj)))
             init(job, exchange, update, staging)
 
-        monkeypatch.setattr(exchanger.Job, "__init__", note)
+        monkeypatch.setattr(exchanger.SumJob, "__init__", note)
         workers[3].service.submit = lambda _: None
         await group.train([each for each in workers if each is not workers[3]])
         assert None in held

@@ -21,7 +21,7 @@ def flip_in_a_tree(monkeypatch, flip):
 
 
 def flip_in_an_owner(monkeypatch, flip):
-    ship = exchanger.Job.ship
+    ship = exchanger.SumJob.ship
 
     def shipped(job, *limits, **named):
         for stripe, _, own in job.circuit._ships:
@@ -30,7 +30,7 @@ def flip_in_an_owner(monkeypatch, flip):
                 flip(job.update[start:stop])
         return ship(job, *limits, **named)
 
-    monkeypatch.setattr(exchanger.Job, "ship", shipped)
+    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
 
 
 @pytest.mark.parametrize("value", [np.nan, 3e36])

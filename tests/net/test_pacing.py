@@ -7,7 +7,7 @@ import pytest
 
 from swarmfill.net import listener, tcp
 from swarmfill.net.link import Service, connect
-from swarmfill.net.pacing import Limit, Pacer
+from swarmfill.net.pacing import Limit, SocketPacer
 from tests.net.keys import TEXT, keys  # noqa: F401
 
 RTT_S, TICK_S = 0.08, 0.01
@@ -55,7 +55,7 @@ def test_a_far_joiners_link_starts_faster_and_a_near_ones_no_slower(monkeypatch,
     monkeypatch.setattr(tcp, "least_rtt_s", lambda _: rtt_s)
     monkeypatch.setattr(tcp, "pace", lambda _, bytes_per_s: paces.append(bytes_per_s))
     with socket.socket() as sock:
-        Pacer(sock, lambda: 0).hasten()
+        SocketPacer(sock, lambda: 0).hasten()
     assert paces[-1] * rtt_s > 512 << 10 if rises else paces[-1] == paces[0]
 
 

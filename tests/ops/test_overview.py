@@ -23,7 +23,7 @@ from swarmfill.group.members.change_log import Departures
 from swarmfill.ops import wire
 from swarmfill.ops.overview import overview
 from swarmfill.ops.report import RELEASE, Join, Report
-from swarmfill.worker.training.meter import Meter
+from swarmfill.worker.training.meter import TrainingMeter
 from tests.cli.site import eventually
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
@@ -40,7 +40,7 @@ def test_the_release_is_the_packages():
 
 
 def test_rates_cover_the_last_minute_and_end_when_the_trainer_stops():
-    meter, now = Meter(), 0.0
+    meter, now = TrainingMeter(), 0.0
     for step in range(1, 201):
         meter.enter(now := now + 1)
         meter.optimized(0.5)
@@ -55,7 +55,7 @@ def test_rates_cover_the_last_minute_and_end_when_the_trainer_stops():
 
 
 def test_the_work_of_a_worker_that_is_held_back_is_not_contributed():
-    meter = Meter()
+    meter = TrainingMeter()
     for now, meter.held_back in enumerate([False, True, False]):
         meter.enter(now)
         meter.leave(now, now, 10)

@@ -5,8 +5,8 @@ import struct
 
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.orders import Account, Orders
-from swarmfill.transfer.serve.pool import Pool
+from swarmfill.transfer.serve.orders import Orders, SinkOrders
+from swarmfill.transfer.serve.pool import ShardPool
 
 SHARD = struct.Struct("<II")
 """All that a shard holds here is its number and its step."""
@@ -44,7 +44,7 @@ class Donor:
         self.told, self.replies, self.reads, self.step, self.now = [], [], {}, 0, 0.0
         self.orders = Orders(itertools.count(), self.told.append)
         made = ipc.PoolMade(0, LAYOUT, 0, SHARD.size, slots, slots, slots, "")
-        self.pool = self.orders.pool = Pool(made, memoryview(bytearray(slots * SHARD.size)))
+        self.pool = self.orders.pool = ShardPool(made, memoryview(bytearray(slots * SHARD.size)))
         self.pool.resized(slots)
         self.orders.step = 0
 
@@ -96,4 +96,4 @@ class Donor:
 
 
 def joiner():
-    return Account(b"join", Outlet(), 1, LAYOUT)
+    return SinkOrders(b"join", Outlet(), 1, LAYOUT)

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from swarmfill.transfer import wire
-from swarmfill.transfer.serve.orders import Account
+from swarmfill.transfer.serve.orders import SinkOrders
 from tests.transfer.modelled_donor import LAYOUT, SHARD, Donor, joiner
 
 
@@ -32,7 +32,7 @@ def test_no_slot_is_written_while_it_is_needed_and_none_leaks(seed):
                 )
             case 2 if dice.random() < 0.2:
                 donor.orders.close(account)
-                accounts[accounts.index(account)] = Account(b"", account.outlet, 2, LAYOUT)
+                accounts[accounts.index(account)] = SinkOrders(b"", account.outlet, 2, LAYOUT)
             case 3 if dice.random() < 0.5:
                 donor.train()
             case 4:

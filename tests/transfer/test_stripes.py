@@ -7,7 +7,7 @@ import pytest
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.errors import JoinRefused
 from swarmfill.state.tree import Tree
-from swarmfill.transfer.serve.pool import Pool
+from swarmfill.transfer.serve.pool import ShardPool
 from tests.transfer.rig import blank, make_state, same
 from tests.transfer.streams import wait_until
 
@@ -111,13 +111,13 @@ def test_a_donor_that_dies_with_the_only_copy_of_a_stripe_costs_a_retry(rig):
 
 def test_a_donor_that_refuses_its_stripe_and_then_has_room_costs_a_retry(rig, monkeypatch):
     members, ours = rig.start(*[STATE] * 4, budget_bytes=SIZE // 4), blank(STATE)
-    take, calls = Pool.take, itertools.count()
+    take, calls = ShardPool.take, itertools.count()
 
     def full_at_first(pool, *wanted):
         """As when a stream is still sending from a slot of the joiner's last try."""
         return None if pool is members[1].pool and not next(calls) else take(pool, *wanted)
 
-    monkeypatch.setattr(Pool, "take", full_at_first)
+    monkeypatch.setattr(ShardPool, "take", full_at_first)
     pulled = rig.pull(ours, members)
     assert same(ours, STATE) and "w1" in pulled.bytes_by_source and next(calls) > 1
 

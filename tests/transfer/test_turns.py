@@ -9,7 +9,7 @@ import pytest
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch import cover, join
-from swarmfill.transfer.fetch.account import Account
+from swarmfill.transfer.fetch.account import PullAccount
 from swarmfill.transfer.serve import server
 from tests.lab.simulator.staging import tight_group
 from tests.transfer.rig import blank, make_state, resident_bytes, same, stamp, training
@@ -33,7 +33,7 @@ def test_a_crowd_with_other_neighbors_each_gets_in_within_two_turns(monkeypatch,
     dice, ends, options = random.Random(seed), [], {"transfer_s": 3.0, "discovery": False}
     world, pulled = (
         tight_group(8, budget_bytes := Job().state_bytes // 6, **options),
-        Account.pulled,
+        PullAccount.pulled,
     )
     names = [each.name for each in world.live()]
 
@@ -41,7 +41,7 @@ def test_a_crowd_with_other_neighbors_each_gets_in_within_two_turns(monkeypatch,
         ends.append((world.timeline.now - began, account.retries))
         return pulled(account, *arguments)
 
-    monkeypatch.setattr(Account, "pulled", noted)
+    monkeypatch.setattr(PullAccount, "pulled", noted)
     began = world.timeline.now
     for number in range(12):
         world.timeline.run(dice.uniform(0, gap_s))

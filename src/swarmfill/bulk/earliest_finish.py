@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 Key = TypeVar("Key")
 
 
-class Line(NamedTuple):
+class ArrivalLine(NamedTuple):
     """A donor's nth shard arrives at `delay_s + n * cost_s`."""
 
     delay_s: float
@@ -19,7 +19,7 @@ class Line(NamedTuple):
     room: float = math.inf
 
 
-def deal(count: int, lines: Mapping[Key, Line]) -> tuple[Counter[Key], float]:
+def deal(count: int, lines: Mapping[Key, ArrivalLine]) -> tuple[Counter[Key], float]:
     """How many shards each gets, and when the last arrives. With too little room, never."""
     shares, keys, end_s = Counter[Key](), [key for key in lines if lines[key].room > 0], 0.0
     if sum(lines[key].room for key in keys) < count:
@@ -33,7 +33,7 @@ def deal(count: int, lines: Mapping[Key, Line]) -> tuple[Counter[Key], float]:
     return shares, end_s
 
 
-def level_s(amount: float, lines: Iterable[Line]) -> float:
+def level_s(amount: float, lines: Iterable[ArrivalLine]) -> float:
     """When all would end if shards could be split at will, and room were no limit."""
     level = speed = weighted = 0.0
     for delay_s, cost_s, _ in sorted(lines):

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
-from swarmfill.bulk.rates import SAMPLE_S, Meter
+from swarmfill.bulk.rates import SAMPLE_S, RateMeter
 
 JUMP_RATE = 1.5e9 / 8
 """A link of 1 Gbps queues the excess of one round trip, and a faster one is found in the next."""
@@ -76,7 +76,7 @@ class Intake:
         self.come_bytes = self.wasted_bytes = 0
         self.late_s, self._seen_at = 0.0, math.inf
         """How late its turns are, as when it is short of a core. Credit waits for them."""
-        self._meter, self._alone_rate = Meter(), self.jump_rate
+        self._meter, self._alone_rate = RateMeter(), self.jump_rate
 
     def observe(self, now: float, flows: Sequence[Flow], busy: bool, crowd: int) -> None:
         """A sender serves up to a `crowd` of receivers."""
@@ -102,7 +102,7 @@ class Flow:
     def __init__(self, reading: Reading, intake: Intake) -> None:
         self.reading, self._intake = reading, intake
         self._start_rate = reading.warm_rate or JUMP_RATE
-        self.meter, self._base_bytes = Meter(), reading.received_bytes
+        self.meter, self._base_bytes = RateMeter(), reading.received_bytes
         self.rate = self.delay_s = self.window_bytes = self._pace = self._lost_bytes = 0.0
         self.young = True
         """Too new for its measured rate to mean anything."""
@@ -161,7 +161,11 @@ class Flow:
     def forget(self) -> None:
         """It has stalled, so what was measured says nothing of what it can do next."""
         self._start_rate = min(self._start_rate / 4, JUMP_RATE) + 4 * BLOCK_BYTES
-        self.meter, self._base_bytes, self._ordered_at = Meter(), self.reading.received_bytes, None
+        self.meter, self._base_bytes, self._ordered_at = (
+            RateMeter(),
+            self.reading.received_bytes,
+            None,
+        )
 
     def steering(self) -> Steering:
         """A near sender is left to TCP, since no order could reach it within a round trip."""

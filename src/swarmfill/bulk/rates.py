@@ -16,7 +16,7 @@ _OWN_PAUSE_S = 0.05
 _MIN_RATE = 1000.0
 
 
-class Meter:
+class RateMeter:
     """Its clock runs only while the sender has something to send, so idleness is not slowness."""
 
     def __init__(self) -> None:

@@ -13,7 +13,7 @@ from swarmfill.data import batch_notes, quarantine, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.hands import Checkers, Hands
 from swarmfill.data.leases import Account, Lease
-from swarmfill.data.pool import Pool
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.settling import Settlement
 from swarmfill.data.spans import Span
@@ -50,7 +50,7 @@ def staying(update: Update) -> set[str]:
 class Lender:
     def __init__(self, sampler: Sampler) -> None:
         self._sampler = sampler
-        self._open: tuple[Pool, dict[str, Account]] | None = None
+        self._open: tuple[BatchPool, dict[str, Account]] | None = None
         self._written: tuple[dict[str, str], dict[str, Account]] | None = None
         """The texts that it last wrote, and their accounts, which it need not parse again."""
 
@@ -69,7 +69,7 @@ class Lender:
         return set(self.holders) - staying(update)
 
     @contextlib.contextmanager
-    def changing(self) -> Iterator[tuple[Pool, dict[str, Account]]]:
+    def changing(self) -> Iterator[tuple[BatchPool, dict[str, Account]]]:
         """Reads the state, and writes it at the end. Calls inside share that work."""
         if self._open:
             yield self._open
@@ -205,7 +205,11 @@ class Lender:
 
 
 def _deal_again(
-    pool: Pool, hands: Hands, ready: Sequence[Span], witnesses: Collection[str], checkers: Checkers
+    pool: BatchPool,
+    hands: Hands,
+    ready: Sequence[Span],
+    witnesses: Collection[str],
+    checkers: Checkers,
 ) -> None:
     """Deals the quarantine's batches that are `ready`, and puts back those that nobody takes."""
     suspects, held, pressing, others = (list[Span]() for _ in range(4))
@@ -227,7 +231,7 @@ def _with_records(accounts: Mapping[str, Account]) -> list[Span]:
 
 
 def _take_report(
-    pool: Pool,
+    pool: BatchPool,
     settlement: Settlement,
     name: str,
     account: Account,
@@ -256,7 +260,7 @@ def _with_overrun(ahead: Sequence[Span], start: int) -> list[Span]:
 
 
 def _suspects(
-    pool: Pool, ahead: list[Span], update: Update, name: str, is_on_first: bool
+    pool: BatchPool, ahead: list[Span], update: Update, name: str, is_on_first: bool
 ) -> tuple[list[Span], list[Span]]:
     """The batches that a silent worker may be on, and the rest. A hang or a farewell names one."""
     if is_on_first:
@@ -290,7 +294,7 @@ def _count_deaths(
 
 
 def _end_dangerous_leases(
-    pool: Pool, accounts: dict[str, Account], banned: frozenset[int], alone: bool
+    pool: BatchPool, accounts: dict[str, Account], banned: frozenset[int], alone: bool
 ) -> None:
     """Ends each lease with a batch ahead that would not be dealt now. That costs only time."""
     out = (*pool.quarantine, *_with_records(accounts))
@@ -302,7 +306,7 @@ def _end_dangerous_leases(
             pool.put([*accounts.pop(name).uncarried(), *ahead])
 
 
-def _witnesses(pool: Pool, update: Update) -> set[str]:
+def _witnesses(pool: BatchPool, update: Update) -> set[str]:
     """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
     health, heard = pool.health, {*update.contributors, *update.nonfinite}
     present = heard - {*update.departed, *health.absent}

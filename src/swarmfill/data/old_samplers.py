@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from swarmfill.data import quarantine
-from swarmfill.data.shuffle import Order
+from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span
 from swarmfill.errors import ConfigError
 
@@ -32,7 +32,7 @@ def read(saved: Mapping[str, Any], seed: int) -> Read:
     ]
     unused += (span for debt in saved.get("owed", {}).values() for span in _uncarried(debt))
     # Spared samples were counted as skipped when their batch went. That batch is owed instead.
-    order, length = Order(values), saved["length"]
+    order, length = SampleOrder(values), saved["length"]
     waiting = {index for span in unused if span.record.raised for index in order.samples(span)}
     spared = [index for index in saved.get("spared", ()) if index not in waiting]
     first = min((span.start for span in unused), default=saved["next"])

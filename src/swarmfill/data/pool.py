@@ -8,7 +8,7 @@ from typing import Any
 
 from swarmfill.data import quarantine, spans
 from swarmfill.data.quarantine import Health
-from swarmfill.data.shuffle import Order
+from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span
 
 log = logging.getLogger(__name__)
@@ -17,14 +17,14 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
 
 
-class Pool:
+class BatchPool:
     """One step's view of a sampler's `state`, which changes only in `commit`.
 
     A step reads the whole quarantine, which holds only batches with a record and those that wait
     for them. Of the other returned batches it reads only those that it deals.
     """
 
-    def __init__(self, state: dict[str, Any], order: Order) -> None:
+    def __init__(self, state: dict[str, Any], order: SampleOrder) -> None:
         self._state, self.order = state, order
         self.health = Health(state["health"])
         self.step: int = state["steps"]

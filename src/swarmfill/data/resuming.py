@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from swarmfill.data import old_samplers
 from swarmfill.data.leases import Account
-from swarmfill.data.pool import Pool
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
-from swarmfill.data.shuffle import Order
+from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span, trimmed
 from swarmfill.state import restoring
 
@@ -52,7 +52,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
         return copied(saved)
     settings, values, unused = old_samplers.read(saved, seed)
     state = first_state(settings) | copy.deepcopy(values)
-    pool = Pool(state, Order(state))
+    pool = BatchPool(state, SampleOrder(state))
     pool.put(unused)
     pool.commit()
     return state
@@ -72,7 +72,7 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
         state["orders"].append((begun, state["shuffle"], state["seed"]))
     accounts = list(map(Account.from_text, state["leases"].values()))
     state |= changed | {"made_with": dict(settings), "leases": {}}
-    pool = Pool(state, Order(state))
+    pool = BatchPool(state, SampleOrder(state))
     for account in accounts:
         pool.put([*account.uncarried(), *account.ahead()])
     if size := changed.get("batch_size"):
@@ -90,7 +90,7 @@ def with_new_parts(saved: Mapping[str, Any], sources: Sequence[Sequence[int]]) -
     state = migrated(saved, saved.get("seed", 0))
     accounts = list(map(Account.from_text, state["leases"].values()))
     state["leases"] = {}
-    pool = Pool(state, Order(state))
+    pool = BatchPool(state, SampleOrder(state))
     unused = [span for each in accounts for span in (*each.uncarried(), *each.ahead())]
     repeated = 0
     for span in (*pool.take_all(), *unused):

@@ -13,9 +13,9 @@ from typing import Any
 from swarmfill.data import batch_notes, resuming, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
-from swarmfill.data.pool import Pool
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.settling import Settlement
-from swarmfill.data.shuffle import Order
+from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Span
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
@@ -71,7 +71,7 @@ class Sampler:
         self._named = self._settings
         self.state = resuming.first_state(self._settings)
         """Plain values only. A join loads it in place, settings included."""
-        self.order = Order(self.state)
+        self.order = SampleOrder(self.state)
         self.lease: Lease | None = None
         """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
         self.reads = 0
@@ -182,10 +182,10 @@ class Sampler:
 
     # Dealing. A `Lender` uses the first two.
 
-    def open_pool(self) -> Pool:
-        return Pool(self.state, self.order)
+    def open_pool(self) -> BatchPool:
+        return BatchPool(self.state, self.order)
 
-    def settlement(self, pool: Pool, update: Update) -> Settlement:
+    def settlement(self, pool: BatchPool, update: Update) -> Settlement:
         return Settlement(pool, update, bool(self.length % self.state["batch_size"]))
 
     def first_open(self) -> int:
@@ -206,7 +206,7 @@ class Sampler:
         found = map(spans.from_text, (*self.state["returned"], *self.state["quarantine"]))
         return [span for span in found if not span.record.owed]
 
-    def _deal(self, pool: Pool, size: int) -> list[Span]:
+    def _deal(self, pool: BatchPool, size: int) -> list[Span]:
         """Takes out one step's batches: those that are ready again, and then fresh ones."""
         pool.set_size(size)
         # A voter that leaves is absent for some steps before the record that says why. The only

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swarmfill.data import quarantine
 from swarmfill.data.batch_notes import Note
-from swarmfill.data.pool import Pool
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.spans import Record, Span
 from swarmfill.updates.results import Update
 
@@ -22,7 +22,7 @@ _LEAST_HALF = 2
 class Settlement:
     """Tell it what became of each worker's batches, and then `finish`."""
 
-    def __init__(self, pool: Pool, update: Update, has_short_batches: bool) -> None:
+    def __init__(self, pool: BatchPool, update: Update, has_short_batches: bool) -> None:
         self._pool, self._update, self._has_short_batches = pool, update, has_short_batches
         self._were_absent = set(pool.health.absent)
         self.overflows = 0

@@ -16,7 +16,7 @@ from swarmfill.data.spans import Span
 _FEISTEL_ROUNDS = 6
 
 
-class Order:
+class SampleOrder:
     """`state` is a sampler's. The last `dropped` positions of each epoch hold no sample."""
 
     def __init__(self, state: Mapping[str, Any], dropped: int = 0) -> None:

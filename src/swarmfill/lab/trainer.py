@@ -72,7 +72,7 @@ class Trainer:
         self._flaws: deque[Flaw] = deque()
         self._wrong = False
         """The state is known to be wrong. After any load it is taken to be right."""
-        self._meter = usage.Meter()
+        self._meter = usage.UsageMeter()
         # Asking for the names now makes a lazy package import them before the clock runs.
         self._api = swarmfill.found, swarmfill.join, swarmfill.standby
         record(history.Started(job.host, job.workload, job.defect, history.VERSION))

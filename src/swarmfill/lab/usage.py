@@ -20,7 +20,7 @@ class _Reading(NamedTuple):
     private_bytes: int
 
 
-class Meter:
+class UsageMeter:
     def __init__(self) -> None:
         self._children: list[Path] = []
 

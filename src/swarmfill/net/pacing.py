@@ -55,7 +55,7 @@ class Limit:
             self._queued = False
 
 
-class Pacer:
+class SocketPacer:
     def __init__(self, sock: socket.socket, backlog_bytes: Callable[[], int | None]) -> None:
         """`backlog_bytes` gives what has yet to arrive, or None once the socket is closed."""
         self._socket, self._backlog_bytes = sock, backlog_bytes

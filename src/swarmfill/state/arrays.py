@@ -19,7 +19,7 @@ from swarmfill import _native
 from swarmfill.errors import ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Tensor
-from swarmfill.state.placement import Place, Places, Plan, Strides, c_strides
+from swarmfill.state.placement import Place, PlacementPlan, Places, Strides, c_strides
 
 Array = NDArray[Any]
 
@@ -138,7 +138,7 @@ def places_of(arrays: Mapping[str, Array], own: Sequence[memoryview] = ()) -> di
 
 
 def make(
-    specs: Sequence[Tensor], places: Places, plan: Plan, kept: Mapping[str, Array]
+    specs: Sequence[Tensor], places: Places, plan: PlacementPlan, kept: Mapping[str, Array]
 ) -> dict[str, Array]:
     """New arrays, of no particular values, where the plan has them."""
     blocks = {home: np.empty(size, np.uint8) for home, size in plan.blocks.items()}

@@ -111,7 +111,7 @@ def survey(
 
 
 @dataclass
-class Plan:
+class PlacementPlan:
     """How to get from our places to the group's, keeping as many of our arrays as can be."""
 
     moved: set[str] = field(default_factory=set)
@@ -122,12 +122,14 @@ class Plan:
     """The size of each home that has to be allocated. The other new arrays lie in those."""
 
 
-def plan(ours: Places, theirs: Places, held: Collection[str], fixed: Collection[str] = ()) -> Plan:
+def plan(
+    ours: Places, theirs: Places, held: Collection[str], fixed: Collection[str] = ()
+) -> PlacementPlan:
     """`held` have the group's shape and type here, and the earlier are the sooner kept.
 
     The `fixed` among them cannot be replaced, so they may lie otherwise if they overlap nothing.
     """
-    result = Plan()
+    result = PlacementPlan()
     if not ours and not theirs:
         return result
     own_homes, homes = _homes(ours), _homes(theirs)

@@ -49,7 +49,7 @@ from swarmfill.worker.saving.backup import Backup
 from swarmfill.worker.saving.saver import Saver
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.cadence import Cadence
-from swarmfill.worker.training.meter import Meter, join_of
+from swarmfill.worker.training.meter import TrainingMeter, join_of
 
 log = logging.getLogger(__name__)
 
@@ -101,7 +101,7 @@ class Engine:
         self._pulls_at_join = self._wire_bytes = 0
         self._torn = self._was_proven = False
         self._backup, self._cadence = Backup(), Cadence()
-        self.means, self.meter = Means(), Meter()
+        self.means, self.meter = Means(), TrainingMeter()
         self._told_report: JoinReport | None = None
         self._saved_at_s, self._has_announced_end = 0.0, False
         self._published_step = self._kept_step = 0

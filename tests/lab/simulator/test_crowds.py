@@ -8,7 +8,7 @@ from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch import rolling, whole
-from swarmfill.transfer.fetch.account import Account
+from swarmfill.transfer.fetch.account import PullAccount
 from tests.lab.simulator.staging import (
     gaps_s,
     group,
@@ -127,7 +127,7 @@ def test_two_joiners_of_a_whole_state_take_much_of_it_from_each_other(seed):
 
 
 def test_a_slow_donor_also_names_the_joiners_that_are_done(monkeypatch):
-    world, sources, pulled = slow_donor(PARTS), [], Account.pulled
+    world, sources, pulled = slow_donor(PARTS), [], PullAccount.pulled
 
     def noted(*arguments):
         sources.append((report := pulled(*arguments)).bytes_by_source)
@@ -135,7 +135,7 @@ def test_a_slow_donor_also_names_the_joiners_that_are_done(monkeypatch):
 
     world.join(Host("early"), ["w0"])
     world.settle()
-    monkeypatch.setattr(Account, "pulled", noted)
+    monkeypatch.setattr(PullAccount, "pulled", noted)
     crowd(world, 2, ["w0"])
     world.settle()
     assert any("early" in each for each in sources)

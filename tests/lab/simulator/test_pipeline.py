@@ -3,7 +3,7 @@
 import msgspec
 
 from swarmfill.group.messages import Offer
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.paxos.pipeline import Pipeline
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -89,7 +89,7 @@ def test_the_leader_proposes_what_it_has_offered_and_nothing_else():
 
 
 def test_an_offer_ahead_is_no_proof_that_the_record_before_it_is_chosen():
-    def believe(self, offer, payload, take=Replica.take_offer):
+    def believe(self, offer, payload, take=LogReplica.take_offer):
         take(self, Offer(offer.ballot, offer.record), payload)
 
-    assert_needs_its_rule(voter_has_both_offers_and_no_votes, Replica, "take_offer", believe)
+    assert_needs_its_rule(voter_has_both_offers_and_no_votes, LogReplica, "take_offer", believe)

@@ -26,7 +26,7 @@ from swarmfill.lab.simulator.network import Weather
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.division import whole_root
 from swarmfill.transfer.fetch.vote import Vote as RootVote
-from swarmfill.transfer.serve.pool import Pool
+from swarmfill.transfer.serve.pool import ShardPool
 from swarmfill.worker.life import Life
 from swarmfill.worker.life.verifying import Verifying
 from tests.lab.simulator.staging import (
@@ -203,7 +203,7 @@ def first_vote_decides(vote, now, poll=RootVote.poll):
     return trouble
 
 
-def hand_out_slots_in_use(pool, layout, shards, step, take=Pool.take):
+def hand_out_slots_in_use(pool, layout, shards, step, take=ShardPool.take):
     pool._free = list(range(pool.ready))
     return take(pool, layout, shards, step)
 
@@ -480,7 +480,7 @@ RULES = {
     "direct sends": (head_dies, Round, "_send_direct", heads_only),
     "several probes": (one_link_fails, Inquiry, "_corroborated", lambda *_: True),
     "freezes extend": (donor_freezes_for_long, TrainerWatch, "freezing", nothing),
-    "the pin": (joins_overlap, Pool, "take", hand_out_slots_in_use),
+    "the pin": (joins_overlap, ShardPool, "take", hand_out_slots_in_use),
     "the snapshot's digest": (nearest_donor_is_corrupt, RootVote, "poll", first_vote_decides),
     "the replay's digest": (replay_goes_wrong, Verifying, "_compare_replay", nothing),
     "the commit gate": (

@@ -22,7 +22,7 @@ from swarmfill.lab.simulator.world import World
 from swarmfill.roots import Lineage, rule
 from swarmfill.transfer.fetch.roster import Roster
 from swarmfill.worker.checking.self_check import SelfCheck
-from swarmfill.worker.checking.verification import Remedy, VerificationStatus
+from swarmfill.worker.checking.verification import AuditRemedy, VerificationStatus
 from swarmfill.worker.life.state import LifeState
 from swarmfill.worker.saving.custody import Custody
 from tests.lab.simulator.staging import (
@@ -406,7 +406,7 @@ RULES = {
         standby_replays_an_audit_result_that_was_overturned,
         VerificationStatus,
         "remedy",
-        lambda *_: Remedy.REPAIR,
+        lambda *_: AuditRemedy.REPAIR,
     ),
     "a copy is no second": (
         newcomer_copies_the_founders_flipped_bit,

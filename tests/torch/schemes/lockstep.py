@@ -3,11 +3,11 @@
 from swarmfill.torch.schemes.diloco import roll_call
 from swarmfill.torch.schemes.local.stopwatch import Stopwatch
 from swarmfill.torch.schemes.streaming import sync_thread
-from swarmfill.torch.schemes.streaming.pace import Pace
+from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.streaming import PATIENCE_S
 
 
-class Patient(Pace):
+class Patient(SyncPace):
     may_overrun = False
 
     def send_at(self, now, steps_left, prepared):
@@ -20,7 +20,7 @@ class Patient(Pace):
 def keep_in_lockstep(monkeypatch, overlap):
     """Every trainer is waited for, and every sync comes as late as the overlap allows."""
     steps_left = sync_thread.StreamingSyncThread._steps_left
-    monkeypatch.setattr(sync_thread, "Pace", Patient)
+    monkeypatch.setattr(sync_thread, "SyncPace", Patient)
     monkeypatch.setattr(
         sync_thread.StreamingSyncThread,
         "_steps_left",

@@ -28,7 +28,7 @@ from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.local import inner
 from swarmfill.torch.schemes.streaming import scheme as diloco
 from swarmfill.torch.schemes.streaming import sync_thread
-from swarmfill.torch.schemes.streaming.pace import Pace
+from swarmfill.torch.schemes.streaming.pace import SyncPace
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
 from swarmfill.torch.state.finite import all_finite
 from tests.torch.schemes.streaming import (
@@ -49,7 +49,7 @@ def test_with_no_overlap_a_lone_worker_follows_the_rule_exactly(
     configs, monkeypatch, slow, width, parts
 ):
     if slow:  # In a group, a worker whose steps are this long copies its parts a step early.
-        monkeypatch.setattr(Pace, "may_overrun", True)
+        monkeypatch.setattr(SyncPace, "may_overrun", True)
 
     def build():
         torch.manual_seed(0)

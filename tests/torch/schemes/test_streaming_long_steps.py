@@ -10,7 +10,7 @@ import swarmfill
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.offers import Offers
-from swarmfill.torch.schemes.streaming.pace import Pace
+from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import replicated, together
@@ -64,7 +64,7 @@ class Trainer:
 @pytest.fixture
 def long_steps(monkeypatch):
     """Every step has room for five syncs, so some span the end of a round."""
-    monkeypatch.setattr(Pace, "sending", lambda *_: 5)
+    monkeypatch.setattr(SyncPace, "sending", lambda *_: 5)
 
 
 @pytest.fixture(params=["in turn", "two in flight"])
@@ -75,9 +75,9 @@ def flight(request, monkeypatch):
 
 def test_offers_are_given_while_the_step_before_is_applied(configs, monkeypatch):
     monkeypatch.setattr(early, "LEAST_BYTES", 0)
-    monkeypatch.setattr(Pace, "sending", lambda *_: 1)
+    monkeypatch.setattr(SyncPace, "sending", lambda *_: 1)
     keep_in_lockstep(monkeypatch, 0)
-    monkeypatch.setattr(Pace, "passed_at", lambda *_: math.inf)
+    monkeypatch.setattr(SyncPace, "passed_at", lambda *_: math.inf)
     take, taken = early.EarlyOffers.take, []
     monkeypatch.setattr(early.EarlyOffers, "take", lambda *a: noted(take(*a)))
     trainers = [Trainer(dealt=False) for _ in range(2)]

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.schemes.local.live import Live
-from swarmfill.torch.schemes.streaming.pace import GRACE_S, NEAR_S, Pace
+from swarmfill.torch.schemes.streaming.pace import GRACE_S, NEAR_S, SyncPace
 
 
 @settings(derandomize=True, database=None, deadline=None)
@@ -40,7 +40,7 @@ def test_the_parts_cover_every_value_once_whatever_the_memory_format(shapes, par
 
 def pace_at_zero(own_s, others_s, stride=1):
     """A sync has just been applied, and the trainer has just begun a step."""
-    pace = Pace(stride, -own_s, founding=False)
+    pace = SyncPace(stride, -own_s, founding=False)
     pace.stepped(0)
     pace.resumed(0)
     pace.heard(0, [(step_s, 0) for step_s in (own_s, *others_s)], synced=True)
@@ -105,7 +105,7 @@ def test_a_sync_is_either_prepared_or_waited_for_whenever_a_step_begins(step_s, 
 
 
 def test_a_joiners_first_step_is_waited_for_only_if_it_is_an_ordinary_one():
-    pace = Pace(1, -0.2, founding=False)
+    pace = SyncPace(1, -0.2, founding=False)
     pace.heard(0, [(0.4, 0)], synced=True)
     assert 0.2 < pace.send_at(0, 1, prepared=False) < 0.4
 

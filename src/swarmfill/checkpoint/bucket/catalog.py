@@ -10,8 +10,8 @@ from collections.abc import Collection
 from swarmfill.checkpoint import ranking
 from swarmfill.checkpoint.ancestry import are_related
 from swarmfill.checkpoint.bucket import manifest as manifests
-from swarmfill.checkpoint.bucket.client import Bucket, Entry
-from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, Manifest, part_key
+from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
+from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, BucketManifest, part_key
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst
 
@@ -22,7 +22,7 @@ _WRITERS_NAME = re.compile(r"\w+-\d+-[0-9a-f]{8}(-unconfirmed)?-(?P<id>[0-9a-f]{
 class Remote(ranking.Checkpoint):
     """A checkpoint in a bucket. It counts as whole if each object is there, with its size."""
 
-    def __init__(self, bucket: Bucket, manifest: Manifest, contents: Contents) -> None:
+    def __init__(self, bucket: Bucket, manifest: BucketManifest, contents: Contents) -> None:
         super().__init__(contents, manifest.saved_at_s)
         self._bucket, self.manifest = bucket, manifest
 
@@ -49,7 +49,7 @@ class Catalog:
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self._read: dict[str, tuple[Remote | ValueError, set[str]]] = {}
-        self.listed: dict[str, Entry] = {}
+        self.listed: dict[str, ListedObject] = {}
 
     def refresh(self) -> None:
         """A listing is no snapshot, and can miss both a new manifest and the one it has replaced.
@@ -104,7 +104,7 @@ class Catalog:
             self._read[key] = found, manifests.ids_in(key, text)
 
 
-def data_of(bucket: Bucket, identity: str) -> dict[str, Entry]:
+def data_of(bucket: Bucket, identity: str) -> dict[str, ListedObject]:
     """By key. Only objects with a writer's names count."""
     found = bucket.list(f"{DATA}/{identity}").objects
     own = (name for name in found if len(name) >= 6 and name.isdigit())

@@ -26,7 +26,7 @@ _DEFAULTS = {f"{cloud}_TIMEOUT": "150s" for cloud in ("AWS", "GOOGLE", "AZURE")}
 """For one request. With obstore's 30 s, a writer would need 36 Mbit/s to itself."""
 
 
-class Entry(NamedTuple):
+class ListedObject(NamedTuple):
     size: int
     written_at_s: float
     """By the server's clock."""
@@ -35,7 +35,7 @@ class Entry(NamedTuple):
 class Listing(NamedTuple):
     """What lies directly in a folder, by the last part of each name."""
 
-    objects: dict[str, Entry]
+    objects: dict[str, ListedObject]
     folders: list[str]
 
 
@@ -93,7 +93,7 @@ class Bucket:
 
     def list(self, folder: str = "") -> Listing:
         answer = self._ask("list", folder)
-        objects = {_last(key): Entry(*facts) for key, *facts in answer["objects"]}
+        objects = {_last(key): ListedObject(*facts) for key, *facts in answer["objects"]}
         return Listing(objects, [*map(_last, answer["folders"])])
 
     def delete(self, keys: Iterable[str]) -> None:

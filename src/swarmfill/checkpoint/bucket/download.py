@@ -19,7 +19,7 @@ from swarmfill import headroom
 from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current
 from swarmfill.checkpoint.bucket.client import Bucket
-from swarmfill.checkpoint.bucket.manifest import Part, part_key
+from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
 from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
 from swarmfill.checkpoint.locations import Url
 from swarmfill.errors import SwarmfillError
@@ -92,7 +92,7 @@ class Download:
         """Each object waits in its thread's one buffer until it has been checked."""
         own = threading.local()
 
-        def read(part: Part, pieces: list[tuple[int, Piece]]) -> None:
+        def read(part: DataObject, pieces: list[tuple[int, Piece]]) -> None:
             if len(getattr(own, "buffer", b"")) < part.size:
                 own.buffer = _room_for(part.size)
             key, data = part_key(self._chosen.manifest.id, part.number), own.buffer[: part.size]
@@ -111,7 +111,9 @@ class Download:
                 job.cancel()
             self._incomplete()
 
-    def _wanted(self, sizes: Mapping[int, int]) -> Iterator[tuple[Part, list[tuple[int, Piece]]]]:
+    def _wanted(
+        self, sizes: Mapping[int, int]
+    ) -> Iterator[tuple[DataObject, list[tuple[int, Piece]]]]:
         """The objects that hold any of those bytes, and where in the object each piece lies."""
         tensors = self._chosen.contents.description.tensors
         cutter, places = Cutter([each.nbytes for each in tensors]), range(len(tensors))

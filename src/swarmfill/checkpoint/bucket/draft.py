@@ -19,7 +19,7 @@ from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket import pruning
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current, data_of
 from swarmfill.checkpoint.bucket.client import Bucket
-from swarmfill.checkpoint.bucket.manifest import Manifest, part_key
+from swarmfill.checkpoint.bucket.manifest import BucketManifest, part_key
 from swarmfill.checkpoint.bucket.upload import Upload
 from swarmfill.checkpoint.captures import read_tensors
 from swarmfill.checkpoint.locations import Url
@@ -126,7 +126,7 @@ class BucketDraft:
         others = self._catalog.checkpoints
         if contents.keep is None and (told := ranking.last_keep(others)) >= history.KEEP:
             contents = dataclasses.replace(contents, keep=told)
-        manifest = Manifest(
+        manifest = BucketManifest(
             id=self._id,
             # Later than all that it has seen, whatever their writers' clocks said.
             saved_at_s=max(time.time(), others[-1].saved_at_s + 0.001 if others else 0),

@@ -21,7 +21,7 @@ _OPENING = re.compile(rb'\{"checksum":"(\w{32})","id":"([0-9a-f]{32})","version"
 """Every version must begin so, or an earlier release would take its data for a draft."""
 
 
-class Part(msgspec.Struct, frozen=True):
+class DataObject(msgspec.Struct, frozen=True):
     """One object of the state's bytes."""
 
     number: Count
@@ -36,7 +36,7 @@ class Part(msgspec.Struct, frozen=True):
         return sum(size for _, size in self.extents)
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     checksum: str = "0" * 32
     """XXH3-128 of the text that follows it."""
     id: Annotated[str, msgspec.Meta(pattern=rf"^{ID.pattern}\Z")]
@@ -52,14 +52,14 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """The worst value in each such tensor, with minus infinity and without it."""
     metadata: form.Metadata
     """As in a file's header."""
-    parts: list[Part]
+    parts: list[DataObject]
 
 
 def part_key(identity: str, number: int) -> str:
     return f"{DATA}/{identity}/{number:06}"
 
 
-def encode(manifest: Manifest) -> bytes:
+def encode(manifest: BucketManifest) -> bytes:
     text = msgspec.json.encode(manifest)
     opening = _OPENING.match(text)
     assert opening
@@ -67,7 +67,7 @@ def encode(manifest: Manifest) -> bytes:
     return text[: opening.start(1)] + xxhash.xxh3_128_hexdigest(rest).encode() + rest
 
 
-def decode(text: bytes) -> tuple[Manifest, form.Contents]:
+def decode(text: bytes) -> tuple[BucketManifest, form.Contents]:
     """Raises `ValueError`, with the reason."""
     if not (opening := _OPENING.match(text)):
         raise ValueError("it is not a checkpoint's manifest, or it was rewritten")
@@ -76,7 +76,7 @@ def decode(text: bytes) -> tuple[Manifest, form.Contents]:
     if xxhash.xxh3_128_hexdigest(text[opening.end(1) :]).encode() != opening[1]:
         raise ValueError("it was altered: its checksum does not match")
     try:
-        manifest = msgspec.json.decode(text, type=Manifest)
+        manifest = msgspec.json.decode(text, type=BucketManifest)
         contents = form.contents_of(manifest.metadata)
     except (msgspec.DecodeError, ValueError, RecursionError):
         raise ValueError("it is malformed") from None
@@ -91,7 +91,7 @@ def ids_in(key: str, text: bytes) -> set[str]:
     return {*ID.findall(key), *([opening[2].decode()] if opening else [])}
 
 
-def _covers(parts: list[Part], state_bytes: int) -> bool:
+def _covers(parts: list[DataObject], state_bytes: int) -> bool:
     reached = 0
     for at, size in sorted((a, n) for part in parts for a, n in part.extents if a is not None):
         if at != reached:

@@ -21,7 +21,7 @@ Finding = tuple[Worst, Worst]
 """The worst value with minus infinity, and without it."""
 
 
-class Survey:
+class BucketSurvey:
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         sizes = [each.nbytes for each in tensors]
         self._tensors, self._places, self._cutter = tensors, range(len(tensors)), Cutter(sizes)

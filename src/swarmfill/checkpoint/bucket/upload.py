@@ -17,8 +17,8 @@ import xxhash
 
 from swarmfill.bulk.blocks import BLOCK_BYTES, block_count
 from swarmfill.checkpoint.bucket.client import REQUESTS, Bucket
-from swarmfill.checkpoint.bucket.manifest import Part, part_key
-from swarmfill.checkpoint.bucket.survey import Survey
+from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
+from swarmfill.checkpoint.bucket.survey import BucketSurvey
 from swarmfill.state.layout import Tensor
 from swarmfill.state.store import Range
 from swarmfill.transfer.store import HostStore
@@ -61,7 +61,7 @@ class Upload:
             numbers,
             failed,
         )
-        self.tensors, self.survey = tensors, Survey(tensors)
+        self.tensors, self.survey = tensors, BucketSurvey(tensors)
         self._state_bytes = sum(each.nbytes for each in tensors)
         count = block_count(self._state_bytes)
         self._hashes = np.zeros((count, _HASH_BYTES), np.uint8)
@@ -98,7 +98,7 @@ class Upload:
     def staging(self) -> memoryview:
         return _memory(_STAGE_BYTES)
 
-    def finish(self) -> list[Part]:
+    def finish(self) -> list[DataObject]:
         """Waits for the bucket to confirm every object, and returns those that are needed."""
         with self._lock:
             assert (self._latest >= 0).all(), "a block was never written"
@@ -107,7 +107,9 @@ class Upload:
             for each in self._sending:
                 self._confirmed(each)
             parts = [
-                Part(number, self._checksums[number], [e for at in runs for e in self._extents(at)])
+                DataObject(
+                    number, self._checksums[number], [e for at in runs for e in self._extents(at)]
+                )
                 for number, runs in itertools.groupby(
                     range(len(self._runs)), lambda at: self._runs[at][0]
                 )

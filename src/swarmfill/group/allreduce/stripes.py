@@ -37,7 +37,7 @@ _SCATTER = 0.7548776662466927, 0.5698402909980532, 0.41421356237309515
 """Their multiples cover the unit cube evenly from the start, so every link is busy at once."""
 
 
-class Layout(NamedTuple):
+class StripeLayout(NamedTuple):
     """Who takes part in one plan, by name."""
 
     cells: tuple[Cell, ...]
@@ -109,7 +109,7 @@ def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
     return layout(view, plan).owners
 
 
-def layout(view: View, plan: StripePlan) -> Layout:
+def layout(view: View, plan: StripePlan) -> StripeLayout:
     """Raises `ProtocolError` unless the plan has everybody in one cell that has an owner."""
     roles = _Roles(plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells)
     return _layout(roles, view.slots, (*view.trees.items(),), (*plan.guests.items(),))
@@ -121,7 +121,7 @@ def _layout(
     slots: tuple[str, ...],
     trees: tuple[tuple[str, tuple[str, ...]], ...],
     guests: tuple[tuple[str, str], ...],
-) -> Layout:
+) -> StripeLayout:
     receivers, given = _names_in(slots, plan.receivers), zip(slots, plan.shares, strict=False)
     everyone = dict.fromkeys((*receivers, *dict(guests)))
     owning = {name: share for name, share in given if share}
@@ -137,7 +137,7 @@ def _layout(
     if sorted(members) != sorted(everyone) or not all(any(cell.seats) for cell in found):
         raise ProtocolError("a plan's cells do not match its members")
     contributors = frozenset(_names_in(slots, plan.contributors))
-    return Layout(found, owning, contributors, frozenset(everyone))
+    return StripeLayout(found, owning, contributors, frozenset(everyone))
 
 
 @functools.lru_cache(maxsize=16)

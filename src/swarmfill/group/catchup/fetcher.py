@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from swarmfill.bulk.earliest_finish import deal
 from swarmfill.errors import ProtocolError
 from swarmfill.group.catchup.sharing import Sharers
-from swarmfill.group.catchup.supplier import Order, Supplier
+from swarmfill.group.catchup.supplier import SliceOrder, SliceSupplier
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log import records
@@ -89,7 +89,7 @@ class Fetcher:
         self.received_bytes = 0
         self._downloads: dict[int, _Download] = {}
         """By index, with no hole after the view's."""
-        self._suppliers: dict[str, Supplier] = {}
+        self._suppliers: dict[str, SliceSupplier] = {}
         self.sharers = Sharers(context)
         self._answered: dict[str, int] = {}
         """By peer: the record of which it last sent a slice."""
@@ -177,7 +177,7 @@ class Fetcher:
             if supplier and supplier.peer is peer:
                 self._suppliers[peer.address] = known.pop(peer.address)
             else:
-                self._suppliers[peer.address] = Supplier(peer)
+                self._suppliers[peer.address] = SliceSupplier(peer)
         lost = [order for supplier in known.values() for order in supplier.orders]
         lost += [order for supplier in self._suppliers.values() for order in supplier.lost()]
         for order in lost:
@@ -210,7 +210,7 @@ class Fetcher:
                 found.append(download)
         return found
 
-    def _holders(self, download: _Download) -> list[Supplier]:
+    def _holders(self, download: _Download) -> list[SliceSupplier]:
         ahead = [
             each
             for each in self._suppliers.values()
@@ -249,15 +249,15 @@ class Fetcher:
                 if rival and _RACE_GAIN * rival_s + least_s < wait_s:
                     self._ask(rival, download, order.start)
 
-    def _ask(self, supplier: Supplier, download: _Download, start: int) -> None:
+    def _ask(self, supplier: SliceSupplier, download: _Download, start: int) -> None:
         self._allocate(download)
         stop = min(start + download.slice_bytes, download.size)
-        order = Order(download.record.index, start, stop, self._context.clock.now)
+        order = SliceOrder(download.record.index, start, stop, self._context.clock.now)
         download.copies[start] = download.copies.get(start, 0) + 1
         supplier.ask(order)
         self._context.send(supplier.peer, Fetch(order.record, start, stop))
 
-    def _cancel(self, order: Order) -> None:
+    def _cancel(self, order: SliceOrder) -> None:
         download = self._downloads.get(order.record)
         if download and (copies := download.copies.pop(order.start, 0)):
             if copies > 1:
@@ -369,6 +369,6 @@ class Fetcher:
         return True
 
 
-def _finish_s(supplier: Supplier, size: int, now: float) -> float:
+def _finish_s(supplier: SliceSupplier, size: int, now: float) -> float:
     line = supplier.line(size, now)
     return line.delay_s + line.cost_s

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from swarmfill.bulk.flow import FAR_S
 from swarmfill.group.catchup.fetcher import Fetcher
-from swarmfill.group.catchup.pace import Pace, Shortfall
+from swarmfill.group.catchup.pace import LearnerPace, Shortfall
 from swarmfill.group.context import Context
 from swarmfill.group.events import NEAR_SOURCES, Pulling
 from swarmfill.group.failure_detector import SILENCE_S, Peer
@@ -48,7 +48,7 @@ class Follower:
         self.failure: Failure | None = None
         self.refusal: TooOld | None = None
         """The last since it made progress."""
-        self.pace = Pace(context)
+        self.pace = LearnerPace(context)
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
         self._began = self._answered_at = context.clock.now
         self._refusals: set[str] = set()

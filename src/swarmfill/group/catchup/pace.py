@@ -62,7 +62,7 @@ class _Trial:
                 self.bytes_per_s = (seen[2][2] - seen[1][2]) / max(seen[2][0] - seen[1][0], 1e-6)
 
 
-class Pace:
+class LearnerPace:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.pulled = False

@@ -6,7 +6,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from swarmfill.bulk.earliest_finish import Line
+from swarmfill.bulk.earliest_finish import ArrivalLine
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.messages import Slice
 
@@ -20,7 +20,7 @@ _GROWTH = 4
 """A window is at most this many times what has come, since a first burst looks like any rate."""
 
 
-class Order(NamedTuple):
+class SliceOrder(NamedTuple):
     record: int
     start: int
     stop: int
@@ -31,10 +31,10 @@ class Order(NamedTuple):
         return self.stop - self.start
 
 
-class Supplier:
+class SliceSupplier:
     def __init__(self, peer: Peer) -> None:
         self.peer = peer
-        self.orders: deque[Order] = deque()
+        self.orders: deque[SliceOrder] = deque()
         self._owed_bytes = self._total_bytes = 0
         self._answered_at = 0.0
         self._recent_bytes = self._recent_s = 0.0
@@ -50,22 +50,22 @@ class Supplier:
         within = within and self._owed_bytes < _GROWTH * self._total_bytes
         return len(self.orders) < 2 or (within and len(self.orders) < _MOST_ORDERS)
 
-    def line(self, size: int, now: float) -> Line:
+    def line(self, size: int, now: float) -> ArrivalLine:
         """When further slices of this size would come, if they were asked for now."""
         queue_s = 0.0
         if self.orders:
             queue_s = self._first_s(now) + self._cost_s(self._owed_bytes - self.orders[0].size)
-        return Line(max(self.peer.rtt_s, queue_s), self._cost_s(size))
+        return ArrivalLine(max(self.peer.rtt_s, queue_s), self._cost_s(size))
 
-    def forecast(self, now: float) -> list[tuple[Order, float]]:
+    def forecast(self, now: float) -> list[tuple[SliceOrder, float]]:
         """How long until each order comes."""
-        found: list[tuple[Order, float]] = []
+        found: list[tuple[SliceOrder, float]] = []
         for order in self.orders:
             wait_s = found[-1][1] + self._cost_s(order.size) if found else self._first_s(now)
             found.append((order, wait_s))
         return found
 
-    def ask(self, order: Order) -> None:
+    def ask(self, order: SliceOrder) -> None:
         self.orders.append(order)
         self._owed_bytes += order.size
 
@@ -73,7 +73,7 @@ class Supplier:
         """Its link has so much more to give from now on."""
         self._recent_bytes += rate * self._recent_s
 
-    def answered(self, answer: Slice, size: int, now: float) -> Order | None:
+    def answered(self, answer: Slice, size: int, now: float) -> SliceOrder | None:
         key = (answer.index, answer.start, answer.stop)
         order = next((each for each in self.orders if each[:3] == key), None)
         if order is None:
@@ -89,7 +89,7 @@ class Supplier:
         self._answered_at = now
         return order
 
-    def lost(self) -> list[Order]:
+    def lost(self) -> list[SliceOrder]:
         """A member answers at once, so these would have come before the heartbeat that it sent
         since."""
         found = []
@@ -102,7 +102,7 @@ class Supplier:
         """Nothing for one that is untried, so that each gets its chance."""
         return size * self._recent_s / self._recent_bytes if self.is_tried else 0.0
 
-    def _due_at(self, order: Order) -> float:
+    def _due_at(self, order: SliceOrder) -> float:
         """When its first byte should come."""
         return max(self._answered_at, order.at + self.peer.least_rtt_s)
 

@@ -17,8 +17,8 @@ import msgspec
 from swarmfill.group.io import large_payloads
 from swarmfill.group.io.large_payloads import (
     Assembled,
-    Inbox,
     Missing,
+    PayloadInbox,
     Piece,
     Sealed,
     Streams,
@@ -81,7 +81,7 @@ class Connection:
         self._largest_bytes = 0
         self._unconfirmed: dict[int, tuple[memoryview, bytes]] = {}
         """Each payload, with the key of the streams that it was given to."""
-        self._inbox = Inbox()
+        self._inbox = PayloadInbox()
         self._aborted = self._looking = False
         self._streamed_bytes, self._streamed_at = 0, now
         self._pinger = Pinger()

@@ -20,7 +20,7 @@ from swarmfill.group.context import Summed
 from swarmfill.group.events import UNIT_BYTES
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.step_streams import KEPT_S, Inbound, Outbound, landed_in, stream_count
-from swarmfill.group.io.sum_job import Job
+from swarmfill.group.io.sum_job import SumJob
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Shipping
 from swarmfill.group.node.status import Traffic
@@ -65,8 +65,8 @@ class Exchanger:
         self._exchange: Exchange | None = None
         self._early_exchange: Exchange | None = None
         self._me: Member | None = None
-        self._job: Job | None = None
-        self._early_job: Job | None = None
+        self._job: SumJob | None = None
+        self._early_job: SumJob | None = None
         self._decided_sinks: dict[str, int] = {}
         self._stagings: list[memoryview] = []
         """Kept, since a fresh page can cost more than the bytes that it receives."""
@@ -144,7 +144,7 @@ class Exchanger:
         asyncio.get_running_loop().remove_reader(self._ear.fileno())
 
     @property
-    def _jobs(self) -> list[Job]:
+    def _jobs(self) -> list[SumJob]:
         return [job for job in (self._job, self._early_job) if job]
 
     def _begin_again(self) -> None:
@@ -169,10 +169,10 @@ class Exchanger:
             for name in self._early_exchange.peers:
                 self._connect(self._early_job, name)
 
-    def _new_job(self, exchange: Exchange) -> Job:
+    def _new_job(self, exchange: Exchange) -> SumJob:
         update, self._readied, length = self._readied, None, exchange.plan.length
         update = update if update and len(update) == length else self._take(length)
-        job = Job(exchange, update, self._stagings.pop() if self._stagings else allocate(1))
+        job = SumJob(exchange, update, self._stagings.pop() if self._stagings else allocate(1))
         for name in job.receivers:
             member = exchange.peers[name]
             if member not in self._outbound:
@@ -185,7 +185,7 @@ class Exchanger:
         job.task = asyncio.create_task(self._work(job))
         return job
 
-    def _make_present(self, job: Job) -> None:
+    def _make_present(self, job: SumJob) -> None:
         for name, outbound in job.outbound.items():
             dials = job.own_streams(job.peers[name], self._needed_rate)
             outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate)
@@ -213,7 +213,7 @@ class Exchanger:
         for job in self._jobs:
             job.stirred.set()
 
-    def _halt(self, job: Job) -> None:
+    def _halt(self, job: SumJob) -> None:
         if job.task:
             job.task.cancel()
             job.task = None
@@ -224,7 +224,7 @@ class Exchanger:
             self._notices[name] = [each for each in notices if each.shipping.plan != job.route]
         self._stagings.append(job.staging)
 
-    def _recall(self, ended: list[Job], last: Job | None) -> None:
+    def _recall(self, ended: list[SumJob], last: SumJob | None) -> None:
         """A decided step's last stripes still go out, unless it has guests, which fetch them."""
         kept, successor = self._jobs, self._exchange
         if last and last in ended:
@@ -237,20 +237,20 @@ class Exchanger:
                 outbound.recall(but=[each[name] for each in sinks if name in each])
                 outbound.pad()
 
-    def _prune(self, job: Job) -> None:
+    def _prune(self, job: SumJob) -> None:
         """Closes the streams of members that have gone."""
         members = job.exchange.members
         self._outbound = {m: each for m, each in self._outbound.items() if members.get(m.name) == m}
         self._inbound = {name: each for name, each in self._inbound.items() if name in members}
         self._notices = {name: each for name, each in self._notices.items() if name in members}
 
-    def _announce(self, job: Job) -> None:
+    def _announce(self, job: SumJob) -> None:
         job.told_at = time.monotonic()
         for name, outbound in job.outbound.items():
             shipping = Shipping(job.route, outbound.key, job.sink_numbers[name])
             self._host.announce(job.exchange, job.peers[name].address, shipping)
 
-    def _connect(self, job: Job, sender: str) -> None:
+    def _connect(self, job: SumJob, sender: str) -> None:
         """Streams take their sinks in order, so the early job's come after the present one's."""
         exchange, present = job.exchange, self._job or job
         if sender in job.inbound or (job is not present and sender not in present.inbound):
@@ -269,7 +269,7 @@ class Exchanger:
         else:
             inbound.widen(stream_count(size_bytes, exchange.plan.length, rtt_s, self._needed_rate))
 
-    def _report(self, job: Job) -> None:
+    def _report(self, job: SumJob) -> None:
         if job is not self._job:
             return
         moved_bytes = job.worked_bytes + sum(each.received_bytes for each in job.inbound.values())
@@ -279,13 +279,13 @@ class Exchanger:
         headway = Headway(moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck)
         self._host.on_headway(job.exchange, headway)
 
-    async def _work(self, job: Job) -> None:
+    async def _work(self, job: SumJob) -> None:
         try:
             await self._circulate(job)
         except Exception as error:
             self._host.on_failure(error)
 
-    async def _circulate(self, job: Job) -> None:
+    async def _circulate(self, job: SumJob) -> None:
         """One thread adds while another hashes what is whole, so the digest comes with the end."""
         loop, circuit, duties = asyncio.get_running_loop(), job.circuit, job.exchange.duties
         stirred, hashed_bytes = job.stirred, 0

@@ -192,7 +192,7 @@ class _LargePayload:
         self._missing -= 1
 
 
-class Inbox:
+class PayloadInbox:
     """Holds back whatever follows a payload until that is whole. Raises `ProtocolError`."""
 
     def __init__(self) -> None:

@@ -28,7 +28,7 @@ _WINDOW_S = 0.6
 """It covers a stripe's way up and back, between any regions."""
 
 
-class Job:
+class SumJob:
     """One exchange, with its memory."""
 
     def __init__(self, exchange: Exchange, update: memoryview, staging: memoryview) -> None:

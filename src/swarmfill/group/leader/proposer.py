@@ -19,7 +19,7 @@ from swarmfill.group.leader.handover import Closing, Founding
 from swarmfill.group.leader.proven_members import ProvenMembers, ProvenSet
 from swarmfill.group.leader.roll_call import RollCall
 from swarmfill.group.leader.root_collector import RootCollector
-from swarmfill.group.leader.scrub import Plan, ScrubPlanner
+from swarmfill.group.leader.scrub import ScrubPlan, ScrubPlanner
 from swarmfill.group.leader.slow_links import SlowLinks
 from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.group.log.records import SEASONING_STEPS, Member, Payload, Record, Update, digest
@@ -446,7 +446,7 @@ class Leader:
         selection: selecting.Selection,
         unproven: Collection[str],
         asking: Collection[str],
-    ) -> Plan:
+    ) -> ScrubPlan:
         proven = {name: self._requests[name].request.proven for name in asking}
         total = round.collection.total()
         return self._scrub_planner.plan(
@@ -454,7 +454,7 @@ class Leader:
         )
 
     def _reduce(
-        self, round: Round, selection: selecting.Selection, plan: Plan
+        self, round: Round, selection: selecting.Selection, plan: ScrubPlan
     ) -> tuple[Update, Payload]:
         total = round.collection.total()
         # One whose values were lost on the way counts as having given nothing.

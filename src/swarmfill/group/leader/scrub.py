@@ -26,7 +26,7 @@ _LEAST_SCRUB_S = 0.002
 """Less would mostly be spent on waking threads."""
 
 
-class Plan(NamedTuple):
+class ScrubPlan(NamedTuple):
     """As `Update` and `Record` have them."""
 
     audit: bool
@@ -53,7 +53,7 @@ class ScrubPlanner:
         unproven: Collection[str],
         asking: Mapping[str, bool],
         disputed: bool,
-    ) -> Plan:
+    ) -> ScrubPlan:
         """`unproven` will be no proven members. `asking` want a rank, and say if they need no
         check."""
         view, now = self._context.view, self._context.clock.now
@@ -83,7 +83,7 @@ class ScrubPlanner:
         # One peak for each turn, so a wrong state is found before it can give a second.
         counts = view.audited or reached // FULL_PASS > view.scrub_range.start // FULL_PASS
         ranked = tuple(name for name in asking if view.members[name] not in self._goals)
-        return Plan(
+        return ScrubPlan(
             audit, 0 if audit else owed + width, root, selection.peak if counts else None, ranked
         )
 

@@ -12,14 +12,14 @@ from swarmfill.group.log.records import Payload
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Knocked, MembershipRequest, Motion
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 
 _RELAYS = 2
 
 
 def dispatch(
     context: Context,
-    replica: Replica,
+    replica: LogReplica,
     follower: Follower,
     requester: Requester,
     peer: Peer,
@@ -58,7 +58,9 @@ def dispatch(
         replica.agreement.receive(peer, body, payload)
 
 
-def report(context: Context, replica: Replica, follower: Follower, body: Knocked | Motion) -> None:
+def report(
+    context: Context, replica: LogReplica, follower: Follower, body: Knocked | Motion
+) -> None:
     """It may be the leader that cannot be reached, so any member passes it on."""
     if office := replica.office:
         if isinstance(body, Motion):

@@ -8,7 +8,7 @@ from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Gossip, Heartbeat, PeerState
 from swarmfill.group.node.stalls import Stalls
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
@@ -44,7 +44,12 @@ class Heartbeats:
             )
 
     def poll(
-        self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool, delivered: bool
+        self,
+        replica: LogReplica,
+        follower: Follower,
+        caught_up: bool,
+        leaving: bool,
+        delivered: bool,
     ) -> None:
         context = self._context
         view, office, upstream = context.view, replica.office, replica.upstream()
@@ -99,7 +104,7 @@ class Heartbeats:
             if state != peer.told or now - peer.told_at >= HEARTBEAT_S:
                 self._send(peer, state, self._gossip(replica, peer, is_up, caught_up))
 
-    def _gossip(self, replica: Replica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
+    def _gossip(self, replica: LogReplica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
         context = self._context
         upward = is_up or peer.state.want
         costs = tuple(replica.survey.costs.values())
@@ -149,7 +154,7 @@ class Heartbeats:
 
     def _watch(
         self,
-        replica: Replica,
+        replica: LogReplica,
         follower: Follower,
         upstream: str | None,
         probes: dict[str, tuple[str, ...]],

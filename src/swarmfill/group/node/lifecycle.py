@@ -12,7 +12,7 @@ from swarmfill.group.log.records import View
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.messages import MembershipRequest, RequestKind
 from swarmfill.group.node.stalls import Stalls
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 
 _REQUEST_AGAIN_S = 0.4
 REQUEST_HOPS = 6
@@ -80,7 +80,7 @@ class Requester:
         has_say = context.ranked or context.me.name in context.view.proven_members
         return waited_for and self._trainer.repairing and has_say and not context.root_report
 
-    def poll(self, replica: Replica, follower: Follower) -> None:
+    def poll(self, replica: LogReplica, follower: Follower) -> None:
         context, kind, source = self._context, self._request_kind(), follower.source
         now = context.clock.now
         if self.leaving and context.voter and self._awaits_heir(replica):
@@ -105,7 +105,7 @@ class Requester:
         for address in dict.fromkeys(filter(None, (source, *near))):
             context.send(context.peers.at(address), request)
 
-    def _awaits_heir(self, replica: Replica) -> bool:
+    def _awaits_heir(self, replica: LogReplica) -> bool:
         """The leader cannot yet tell who is alive to take this worker's vote."""
         context, leader = self._context, replica.leader
         if leader == context.me.name:
@@ -155,7 +155,7 @@ class Requester:
             if 0 <= peer.state.index < owed_index and peers.hears(peer) and not peer.refused
         ]
 
-    def pass_on(self, replica: Replica, request: MembershipRequest) -> None:
+    def pass_on(self, replica: LogReplica, request: MembershipRequest) -> None:
         """Up the tree, whose links are warm."""
         upstream = replica.upstream()
         if not replica.take_request(request) and upstream and request.hops:

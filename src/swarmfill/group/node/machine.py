@@ -36,7 +36,7 @@ from swarmfill.group.node.heartbeats import Heartbeats
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
 from swarmfill.group.node.phases import TRANSITIONS, Phase
 from swarmfill.group.paxos import asides, recovery
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.instance import Paxos
 from swarmfill.group.paxos.recovery import require_no_handover
@@ -63,7 +63,7 @@ class Node:
         """`me.incarnation` must be random. Later incarnations count up from it."""
         self.context = context = Context(me)
         self._agreement, self._log_bytes, self._large_bytes = agreement, log_bytes, large_bytes
-        self.replica: Replica | None = None
+        self.replica: LogReplica | None = None
         self._neighbors = Neighbors(context, neighbors)
         self.heartbeats = Heartbeats(context, self._neighbors)
         self._trainer = TrainerWatch(context.clock)
@@ -462,7 +462,7 @@ class Node:
         self.context.begin(view, self._log_bytes)
         self._enter(Phase.MEMBER if self.context.member else Phase.LEARNER)
         self._callers = []
-        self.replica = Replica(self.context, self._trainer, self._agreement, self._appended)
+        self.replica = LogReplica(self.context, self._trainer, self._agreement, self._appended)
 
     # Messages.
 
@@ -562,7 +562,7 @@ class Node:
         astray = bool(self.context.run) and not self._delivery
         self.heartbeats.idle(delivery.step if delivery else 0, self._follower, known, astray)
 
-    def _poll_replica(self, replica: Replica) -> None:
+    def _poll_replica(self, replica: LogReplica) -> None:
         context, follower = self.context, self._follower
         leaving = self._requester.leaving
         try:
@@ -602,7 +602,7 @@ class Node:
             needed_index = -1
         context.log.trim(context.clock.now, needed_index, fetching)
 
-    def _deliver(self, replica: Replica) -> None:
+    def _deliver(self, replica: LogReplica) -> None:
         context, delivery = self.context, self._delivery
         if delivery is None:
             return

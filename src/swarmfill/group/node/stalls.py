@@ -9,7 +9,7 @@ from swarmfill.group import bits
 from swarmfill.group.context import Context
 from swarmfill.group.events import Cause, Stalled
 from swarmfill.group.failure_detector import Peer
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 
 _STALL_S = 1.5
 """How long a cause lasts, after the silence that showed it, before it is said."""
@@ -59,7 +59,7 @@ class Stalls:
     def freezing(self, active: bool) -> None:
         self._frozen_until = self._context.clock.now + _FROZEN_S if active else -math.inf
 
-    def poll(self, replica: Replica, quorate: bool, informant: Peer | None) -> None:
+    def poll(self, replica: LogReplica, quorate: bool, informant: Peer | None) -> None:
         """The `informant` is nearer to the leader, and so may know the cause."""
         context, now = self._context, self._context.clock.now
         self._discount_freezes(informant)
@@ -97,7 +97,7 @@ class Stalls:
         told = informant is not None and informant.gossip.frozen and peers.hears(informant)
         self.frozen = self.frozen_below or told
 
-    def _find(self, replica: Replica, informant: Peer | None) -> Stalled:
+    def _find(self, replica: LogReplica, informant: Peer | None) -> Stalled:
         context, now = self._context, self._context.clock.now
         view, office = context.view, replica.office
         if not view.members:
@@ -122,7 +122,7 @@ class Stalls:
             )
         return _RUNNING
 
-    def _overdue_s(self, replica: Replica) -> float:
+    def _overdue_s(self, replica: LogReplica) -> float:
         """The median of the last steps, since a stall is among them too."""
         if self._context.view.stateless:  # No step is under way, however long they usually take.
             return _OVERDUE_S
@@ -161,7 +161,7 @@ def _lost_majority(context: Context) -> str:
     )
 
 
-def _delay(context: Context, replica: Replica) -> str:
+def _delay(context: Context, replica: LogReplica) -> str:
     view, collection = context.view, replica.round.collection
     if view.stateless:
         return "no member holds the state"

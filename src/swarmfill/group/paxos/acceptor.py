@@ -22,7 +22,7 @@ from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.pipeline import Pipeline
 
 
-class Replica:
+class LogReplica:
     def __init__(
         self,
         context: Context,

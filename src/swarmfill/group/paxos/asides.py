@@ -15,12 +15,12 @@ import msgspec
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.messages import Aside, Ballots, Send, Vote
-from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.acceptor import LogReplica
 
 _AGAIN_S = 1.5
 
 
-def send(context: Context, replica: Replica) -> None:
+def send(context: Context, replica: LogReplica) -> None:
     """Call it after the replica and the heartbeats, since it reads what they have sent in this
     poll."""
     now = context.clock.now
@@ -38,7 +38,7 @@ def send(context: Context, replica: Replica) -> None:
                 context.send(peer, Aside(now, *news))
 
 
-def receive(replica: Replica, peer: Peer, aside: Aside) -> None:
+def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
     """It is no heartbeat: an echo of it would say that the payload which it overtook was lost."""
     if aside.at > peer.heartbeat_at:
         peer.state = msgspec.structs.replace(peer.state, failed=aside.failed)
@@ -46,7 +46,7 @@ def receive(replica: Replica, peer: Peer, aside: Aside) -> None:
         replica.agreement.receive(peer, aside.ballots, b"")
 
 
-def _is_on_a_step(context: Context, replica: Replica, ballots: Ballots) -> bool:
+def _is_on_a_step(context: Context, replica: LogReplica, ballots: Ballots) -> bool:
     """Such a vote is mostly behind that step's own update, and of no use before it."""
     voted = context.log.after(ballots.index - 1) or replica.proposal
     return isinstance(ballots, Vote) and bool(voted and voted.record.update)

@@ -14,7 +14,7 @@ from torch.optim.lr_scheduler import LambdaLR
 
 from swarmfill.data import batch_notes
 from swarmfill.data.sampler import Sampler
-from swarmfill.data.shuffle import Order
+from swarmfill.data.shuffle import SampleOrder
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec, restoring
 from swarmfill.torch.compat import stepping
@@ -67,7 +67,7 @@ class TrimmedSampler(Sampler):
 
     def __init__(self, dropped: int, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self.order = Order(self.state, dropped)
+        self.order = SampleOrder(self.state, dropped)
 
 
 class PlannedReplica(Replica):

@@ -9,7 +9,7 @@ import torch
 
 from swarmfill.errors import ProtocolError
 from swarmfill.state import arrays, placement
-from swarmfill.state.placement import Place, Places, Plan, Strides
+from swarmfill.state.placement import Place, PlacementPlan, Places, Strides
 from swarmfill.torch.memory import extent_bytes, view_of
 from swarmfill.torch.state.tensors import Flat
 
@@ -60,7 +60,7 @@ def tensor_places(flat: Flat, fixed: tuple[str, ...] = ()) -> dict[str, Place]:
 
 
 def lay_out(
-    tensors: dict[str, torch.Tensor], kept: Collection[str], places: Places, plan: Plan
+    tensors: dict[str, torch.Tensor], kept: Collection[str], places: Places, plan: PlacementPlan
 ) -> None:
     """Replaces each new tensor that has a place with one that lies in it, as yet unfilled."""
     blocks: dict[str, torch.UntypedStorage] = {}

@@ -18,7 +18,7 @@ from swarmfill.roots import Seals
 from swarmfill.state import condition, placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts, Touches
-from swarmfill.state.placement import Place, Placement, Places, Plan
+from swarmfill.state.placement import Place, Placement, PlacementPlan, Places
 from swarmfill.state.restoring import Saved
 from swarmfill.torch.compat import catalog
 from swarmfill.torch.device import devices
@@ -365,7 +365,7 @@ class TorchState:
             if name != spec.name:  # Gradients and flags are sent by position.
                 raise LayoutMismatch(name, f"declared before {spec.name!r}", "after it")
 
-    def _plan(self, ours: Places, theirs: Places, kept: dict[str, torch.Tensor]) -> Plan:
+    def _plan(self, ours: Places, theirs: Places, kept: dict[str, torch.Tensor]) -> PlacementPlan:
         """Takes the tensors that lie otherwise than the group's out of `kept`."""
         placed = sorted((ours.keys() | theirs.keys()) & kept.keys())
         held = dict.fromkeys(sorted(placed, key=lambda name: -kept[name].nbytes))

@@ -27,7 +27,7 @@ class _Use:
         return counters.received_bytes > self.before.received_bytes
 
 
-class Account:
+class PullAccount:
     def __init__(self, now: float) -> None:
         self._began = self._pinned_at = now
         self.step = self.retries = 0

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from swarmfill.bulk.earliest_finish import Line, deal
+from swarmfill.bulk.earliest_finish import ArrivalLine, deal
 from swarmfill.bulk.flow import JUMP_RATE
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import Shape, shards_of
@@ -112,7 +112,7 @@ class Cover:
 
     def _striped(self, choice: Choice, rooms: Mapping[Member, int]) -> Choice | None:
         shards, cost_s = range(len(choice.shape.sizes)), choice.shape.shard_bytes / JUMP_RATE
-        bids = {m.name: Line(m.line.rtt_s, cost_s, room) for m, room in rooms.items()}
+        bids = {m.name: ArrivalLine(m.line.rtt_s, cost_s, room) for m, room in rooms.items()}
         sound = {name: bid for name, bid in bids.items() if name not in self.stalled}
         shares = deal(len(shards), sound)[0] or deal(len(shards), bids)[0]
         extents = {member.name: room for member, room in rooms.items()}

@@ -18,7 +18,7 @@ from swarmfill.bulk.flow import FAR_S, FEW_STREAMS, JUMP_RATE
 from swarmfill.errors import JoinRefused, NoRunFound
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import Shape
-from swarmfill.transfer.fetch.account import Account
+from swarmfill.transfer.fetch.account import PullAccount
 from swarmfill.transfer.fetch.ledger import Ledger, Sink
 from swarmfill.transfer.fetch.planner import Planner
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Roster, Terms
@@ -134,7 +134,7 @@ class Join:
         self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
     ) -> None:
         self.roster, self._target, self._calls = Roster(terms, dial, now), target, calls
-        self.account = Account(now)
+        self.account = PullAccount(now)
         self.now = self._moved_at = self._came_at = self._queued_at = now
         self._starved_s = 0.0
         """For how long this process has not run, since the last block came."""

@@ -17,7 +17,7 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from swarmfill.bulk.earliest_finish import Line, deal, level_s
+from swarmfill.bulk.earliest_finish import ArrivalLine, deal, level_s
 from swarmfill.bulk.flow import Flow, Intake
 from swarmfill.transfer import wire
 from swarmfill.transfer.fetch import steps
@@ -181,7 +181,7 @@ class Planner:
     def _share_out(self) -> None:
         resting = sum(each.owed_bytes for each in self.donors.values() if each not in self._able)
         left_bytes = max(1, self._left_bytes - resting)
-        lines = [Line(each.delay_s, 1 / each.flow.rate) for each in self._able]
+        lines = [ArrivalLine(each.delay_s, 1 / each.flow.rate) for each in self._able]
         end_s = level_s(left_bytes, lines)
         self.finish_s = max(end_s, left_bytes / self._intake.ceiling)
         for donor, (delay_s, cost_s, _) in zip(self._able, lines, strict=True):

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
-from swarmfill.bulk.earliest_finish import Line
+from swarmfill.bulk.earliest_finish import ArrivalLine
 from swarmfill.bulk.flow import Flow, Intake, Reading
 from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.ledger import Draft, Ledger
@@ -141,11 +141,13 @@ class Supplier:
         end_s = max(self.flow.delay_s, self.wait_s) + (self.owed_bytes - less_bytes) / rate
         return max(end_s, 2 * self._overdue_s)
 
-    def line(self, now: float, step: int, room: int = 0) -> Line:
+    def line(self, now: float, step: int, room: int = 0) -> ArrivalLine:
         """The delay and the cost per shard of ordering further shards of that step."""
         position, flow = self.offer.position, self.flow
         wait_s = flow.reading.rtt_s + position.wait_s(now, step) if position else 0.0
-        return Line(max(self.finish_s(), wait_s), self._ledger.shape.shard_bytes / flow.rate, room)
+        return ArrivalLine(
+            max(self.finish_s(), wait_s), self._ledger.shape.shard_bytes / flow.rate, room
+        )
 
     def arrival_s(self, now: float, draft: Draft, shard: int) -> float:
         return self.line(now, draft.least).delay_s + self._ledger.left[shard] / self.flow.rate

@@ -9,7 +9,7 @@ from typing import Protocol
 from swarmfill.errors import ProtocolError
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.pool import Copy, Pool
+from swarmfill.transfer.serve.pool import ShardCopy, ShardPool
 from swarmfill.transfer.versions import UNVERSIONED
 
 _STARVED_S = 1.0
@@ -36,24 +36,24 @@ class Outlet(Protocol):
 
 
 @dataclass(eq=False)
-class Account:
+class SinkOrders:
     """One joiner's orders for one sink."""
 
     join: bytes
     outlet: Outlet
     sink: int
     layout: bytes
-    holds: dict[int, Hold] = field(default_factory=dict)
+    holds: dict[int, HeldShard] = field(default_factory=dict)
     answers: dict[int, int | None] = field(default_factory=dict)
     """By ticket: what it has yet to be told."""
     other_layout: bool = False
 
 
 @dataclass(eq=False)
-class Hold:
+class HeldShard:
     take: _Take
     shard: int
-    copy: Copy | None = None
+    copy: ShardCopy | None = None
     wanted: tuple[int, bytes] | None = None
     """A version and the joiner's own hashes, until it can be shipped."""
     shipment: int | None = None
@@ -61,18 +61,18 @@ class Hold:
 
 @dataclass(eq=False)
 class _Take:
-    account: Account
+    account: SinkOrders
     terms: wire.Take
     since: float
     reads: set[int] = field(default_factory=set)
     """Those that it needs, and that could still miss their step."""
 
     @property
-    def holds(self) -> list[Hold]:
+    def holds(self) -> list[HeldShard]:
         found = map(self.account.holds.get, dict.fromkeys(self.terms.shards))
         return [each for each in found if each and each.take is self]
 
-    def label(self, copy: Copy) -> int | None:
+    def label(self, copy: ShardCopy) -> int | None:
         """The step that the joiner is told: the first from the one it named that has the copy."""
         return None if copy.step is None else max(copy.step, self.terms.step)
 
@@ -88,7 +88,7 @@ class _Take:
 
 @dataclass(eq=False)
 class _Read:
-    copies: dict[int, Copy]
+    copies: dict[int, ShardCopy]
     """Those that the state reader has yet to fill."""
     takes: list[_Take] = field(default_factory=list)
     dropped: bool = False
@@ -97,7 +97,7 @@ class _Read:
 class Orders:
     def __init__(self, serials: Iterator[int], tell: Callable[[ipc.ToReader], None]) -> None:
         self._serials, self._tell = serials, tell
-        self.pool: Pool | None = None
+        self.pool: ShardPool | None = None
         self.step: int | None = None
         """The last that was published."""
         self.versions = UNVERSIONED
@@ -105,19 +105,19 @@ class Orders:
         """Those that the state reader has snapshots of."""
         self._waiting: list[_Take] = []
         self._reads: dict[int, _Read] = {}
-        self._shipments: dict[Outlet, dict[int, Copy]] = {}
+        self._shipments: dict[Outlet, dict[int, ShardCopy]] = {}
 
     @property
     def busy(self) -> bool:
         return bool(self._waiting or self._shipments)
 
-    def order(self, account: Account, order: wire.Order, now: float) -> None:
-        replaced: list[Hold] = []
+    def order(self, account: SinkOrders, order: wire.Order, now: float) -> None:
+        replaced: list[HeldShard] = []
         for terms in order.takes:
             self._waiting.append(take := _Take(account, terms, now))
             for shard in terms.shards:
                 replaced += filter(None, [account.holds.get(shard)])
-                account.holds[shard] = Hold(take, shard)
+                account.holds[shard] = HeldShard(take, shard)
         if len(self._waiting) > 8 * wire.MAX_SHARDS:
             raise ProtocolError("it orders faster than it is answered")
         self._release([*replaced, *filter(None, (account.holds.pop(s, None) for s in order.drops))])
@@ -129,7 +129,7 @@ class Orders:
                 found.wanted = version, theirs
                 self._ship(found)
 
-    def close(self, account: Account) -> None:
+    def close(self, account: SinkOrders) -> None:
         holds, account.holds = list(account.holds.values()), {}
         self._release(holds)
 
@@ -189,7 +189,9 @@ class Orders:
     def _version(self, take: _Take) -> int:
         return self.versions.of(take.account.layout, take.terms.part_group, self.step or 0)
 
-    def _grant(self, pool: Pool, take: _Take, holds: list[Hold], reads: list[ipc.Copy]) -> bool:
+    def _grant(
+        self, pool: ShardPool, take: _Take, holds: list[HeldShard], reads: list[ipc.Copy]
+    ) -> bool:
         terms, layout = take.terms, take.account.layout
         shards, step = [hold.shard for hold in holds], terms.step
         if step <= (self.step or 0):  # Copies of one version are shared, whatever their steps.
@@ -216,7 +218,7 @@ class Orders:
             self._ship(hold)
         return True
 
-    def _ship(self, hold: Hold) -> None:
+    def _ship(self, hold: HeldShard) -> None:
         account, copy = hold.take.account, hold.copy
         if hold.wanted and copy and copy.hashes and (step := hold.take.label(copy)) is not None:
             (version, theirs), hold.wanted = hold.wanted, None
@@ -226,7 +228,7 @@ class Orders:
             label = account.sink, hold.shard, version, step
             account.outlet.ship(serial, label, copy.data, copy.hashes, theirs)
 
-    def _recall(self, hold: Hold) -> None:
+    def _recall(self, hold: HeldShard) -> None:
         outlet = hold.take.account.outlet
         if hold.shipment is not None and hold.shipment in self._shipments.get(outlet, ()):
             outlet.recall(hold.shipment)
@@ -237,7 +239,7 @@ class Orders:
         account.answers[take.terms.ticket], take.reads = None, set()
         self._release([account.holds.pop(hold.shard) for hold in take.holds])
 
-    def _release(self, holds: Iterable[Hold]) -> None:
+    def _release(self, holds: Iterable[HeldShard]) -> None:
         unread = False
         for hold in holds:
             self._recall(hold)

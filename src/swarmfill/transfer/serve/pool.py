@@ -48,10 +48,10 @@ def sizes(
 
 
 @dataclass(eq=False)
-class Copy:
+class ShardCopy:
     """One shard in one slot."""
 
-    pool: Pool
+    pool: ShardPool
     slot: int
     layout: bytes
     shard: int
@@ -71,7 +71,7 @@ class Copy:
         return self.pool.memory[start : start + self.size]
 
 
-class Pool:
+class ShardPool:
     """It gives out the lowest free slots, so that the same few pages serve again and again."""
 
     def __init__(self, made: PoolMade, memory: memoryview) -> None:
@@ -80,7 +80,7 @@ class Pool:
         """How many slots have their pages."""
         self.wanted = made.usual
         self._free: list[int] = []
-        self.copies: dict[tuple[bytes, int], dict[int, Copy]] = {}
+        self.copies: dict[tuple[bytes, int], dict[int, ShardCopy]] = {}
         """By layout and step, and then by shard."""
 
     @property
@@ -101,13 +101,15 @@ class Pool:
         self.ready = min(self.ready, self.wanted)
         return True
 
-    def take(self, layout: bytes, shards: Sequence[int], step: int | None) -> list[Copy] | None:
+    def take(
+        self, layout: bytes, shards: Sequence[int], step: int | None
+    ) -> list[ShardCopy] | None:
         """The copies that there are of that step, and new ones for the rest if they fit."""
         found = {} if step is None else self.copies.get((layout, step), {})
         if sum(shard not in found for shard in shards) > self.free:
             return None
         copies = [
-            found.get(shard) or Copy(self, heapq.heappop(self._free), layout, shard)
+            found.get(shard) or ShardCopy(self, heapq.heappop(self._free), layout, shard)
             for shard in shards
         ]
         for copy in copies:
@@ -115,13 +117,13 @@ class Pool:
             self.date(copy, step)
         return copies
 
-    def date(self, copy: Copy, step: int | None) -> None:
+    def date(self, copy: ShardCopy, step: int | None) -> None:
         """Others can share it from now on."""
         if copy.step is None and step is not None:
             copy.step = step
             self.copies.setdefault((copy.layout, step), {}).setdefault(copy.shard, copy)
 
-    def forget(self, copy: Copy) -> None:
+    def forget(self, copy: ShardCopy) -> None:
         """Nobody else is to share it."""
         key = copy.layout, copy.step or 0
         if (same := self.copies.get(key, {})).get(copy.shard) is copy:
@@ -129,7 +131,7 @@ class Pool:
             if not same:
                 del self.copies[key]
 
-    def release(self, copy: Copy) -> None:
+    def release(self, copy: ShardCopy) -> None:
         copy.users -= 1
         if not copy.users:
             self.forget(copy)

@@ -19,8 +19,8 @@ from swarmfill.transfer.division import runs_of
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.inquiries import Examined, Inquiries
 from swarmfill.transfer.serve.membership import Membership
-from swarmfill.transfer.serve.orders import Account, Orders, Outlet
-from swarmfill.transfer.serve.pool import Pool
+from swarmfill.transfer.serve.orders import Orders, Outlet, SinkOrders
+from swarmfill.transfer.serve.pool import ShardPool
 from swarmfill.transfer.serve.session import Session
 from swarmfill.transfer.versions import UNVERSIONED
 
@@ -157,7 +157,7 @@ class ShardServer:
         if not account or account.sink != order.sink:
             if account:
                 self.orders.close(account)
-            account = session.account = Account(
+            account = session.account = SinkOrders(
                 session.request.join, outlet, order.sink, order.layout
             )
         if order.steering:
@@ -189,7 +189,7 @@ class ShardServer:
             case ipc.PoolMade() if memory is not None:
                 for session in self.sessions:
                     session.drifted = bool(session.opened)
-                self.orders.pool, self._told_at = Pool(message, memory), 0.0
+                self.orders.pool, self._told_at = ShardPool(message, memory), 0.0
             case ipc.Resized() if (pool := self.orders.pool) and pool.made.pool == message.pool:
                 pool.resized(message.slots)
             case ipc.Copied():
@@ -265,17 +265,17 @@ class ShardServer:
         following = request.salvage or request.any_holder
         return self._membership.objection(request.run, following, any_part) or self._trouble
 
-    def _most(self, pool: Pool, session: Session) -> int:
+    def _most(self, pool: ShardPool, session: Session) -> int:
         return pool.made.spare if session.request.salvage else pool.made.most
 
-    def _extra(self, pool: Pool, session: Session) -> int:
+    def _extra(self, pool: ShardPool, session: Session) -> int:
         return max(0, min(pool.made.most, self._affordable) - self._most(pool, session))
 
-    def _room(self, pool: Pool, session: Session) -> int:
+    def _room(self, pool: ShardPool, session: Session) -> int:
         holds = session.account.holds.values() if session.account else ()
         return min(pool.ready, pool.free + sum(bool(each.copy) for each in holds))
 
-    def _resize(self, pool: Pool, now: float) -> None:
+    def _resize(self, pool: ShardPool, now: float) -> None:
         """The pool grows for those who have reserved room, and shrinks once they are done."""
         wanted = pool.wanted
         for session in (each for each in self.sessions if each.reserved):
@@ -324,7 +324,7 @@ class ShardServer:
             repeats = before and before.versions == reached.versions != UNVERSIONED
             session.send(msgspec.structs.replace(reached, versions=None) if repeats else reached)
 
-    def _kept(self, pool: Pool, now: float) -> tuple[wire.Kept, ...]:
+    def _kept(self, pool: ShardPool, now: float) -> tuple[wire.Kept, ...]:
         return tuple(
             wire.Kept(step, now - since, runs_of(copies))
             for step, since in sorted(self._kept_since.items())[-8:]
@@ -335,13 +335,13 @@ class ShardServer:
         """How many joiners it serves, or is about to."""
         return sum(bool(each.outlet) for each in self.sessions) + self.arriving
 
-    def _shared_news(self, pool: Pool) -> _SharedNews:
+    def _shared_news(self, pool: ShardPool) -> _SharedNews:
         learners = () if pool.made.obstacle else self._membership.learners()[:_PEERS]
         joiners = self._joiners if (crowd := self._crowd()) - self.arriving > 1 else ()
         peers = tuple(dict.fromkeys((*joiners, *learners)))
         return _SharedNews(self._membership.others(), peers, max(1, crowd))
 
-    def _opened(self, pool: Pool, session: Session, shared: _SharedNews) -> wire.Opened:
+    def _opened(self, pool: ShardPool, session: Session, shared: _SharedNews) -> wire.Opened:
         made, membership, own = pool.made, self._membership, session.request.address
         holds = session.account.holds.values() if session.account else ()
         peers = [at for at in dict.fromkeys(session.beside + shared.peers) if own and at != own]

@@ -11,7 +11,7 @@ from swarmfill.bulk.pacer import Path
 from swarmfill.bulk.throttle import Throttle
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.orders import Account, Outlet
+from swarmfill.transfer.serve.orders import Outlet, SinkOrders
 
 
 class Send(Protocol):
@@ -27,7 +27,7 @@ class Session:
     tuned: bool = False
     is_local: bool = False
     """The joiner is on the donor's own machine."""
-    account: Account | None = None
+    account: SinkOrders | None = None
     replies: dict[tuple[type, int], tuple[ipc.Message, bytes]] = field(default_factory=dict)
     """By the kind of read and its exact step. They serve those who share that step."""
     beside: tuple[str, ...] = ()

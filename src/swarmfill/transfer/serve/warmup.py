@@ -11,7 +11,7 @@ from swarmfill import _native
 from swarmfill.bulk import blocks
 from swarmfill.bulk.flow import JUMP_RATE, LEAST_RATE
 from swarmfill.bulk.pacer import LOSS, Path
-from swarmfill.bulk.rates import Meter
+from swarmfill.bulk.rates import RateMeter
 from swarmfill.net.link import WARM_S
 from swarmfill.transfer import wire
 
@@ -33,7 +33,7 @@ class Warmup:
         now: float,
     ) -> None:
         self._outlet, self._donors, self._say, self._began = outlet, donors, say, now
-        self._pace, self._meter = _RATE * tuned, Meter()
+        self._pace, self._meter = _RATE * tuned, RateMeter()
         self._size_bytes, self._done = 0, False
         self._has_told_size = False
         outlet.pad(WARM_S)

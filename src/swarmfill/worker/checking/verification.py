@@ -28,7 +28,7 @@ _OTHER_PROGRAM = "At step %d, %s agreed on other bytes than the run's. They run 
 _CHANGED = "At step %d, the state of %s changed outside `apply`, and it will stop."
 
 
-class Remedy(enum.Enum):
+class AuditRemedy(enum.Enum):
     REPAIR = enum.auto()
     DISPUTE = enum.auto()
     """Keep following the group, and ask for an audit that includes this copy."""
@@ -140,7 +140,9 @@ class VerificationStatus:
         if self._witnesses.intersection(audit_result.against):
             self.strikes = min(self.strikes, 1)
 
-    def remedy(self, audit_result: AuditResult, ranked: bool, senior_missed: int = 0) -> Remedy:
+    def remedy(
+        self, audit_result: AuditResult, ranked: bool, senior_missed: int = 0
+    ) -> AuditRemedy:
         """What to do with a state that differs from the audit's root.
 
         Raises `NotReproducible` if the worker must stop and keep its copy.
@@ -154,14 +156,20 @@ class VerificationStatus:
         if self._check.changed and self._name not in audit_result.outvoted:  # It needs no vote.
             # The others may have changed too. If all withdrew, nobody would be left to say so.
             return (
-                Remedy.REPAIR if {*audit_result.by} - {self._name} and not ranked else Remedy.WAIT
+                AuditRemedy.REPAIR
+                if {*audit_result.by} - {self._name} and not ranked
+                else AuditRemedy.WAIT
             )
         # Two who have each computed the root since this state was last right cannot share a flip.
         seconded = audit_result.seconded is not None and audit_result.seconded <= self._matched
         # But they may run another program than a senior whom the group has dropped since.
         if seconded and self.confirmed and self._matched < senior_missed:
             seconded, self._overruled = False, True
-        return Remedy.REPAIR if seconded or self._name in audit_result.outvoted else Remedy.DISPUTE
+        return (
+            AuditRemedy.REPAIR
+            if seconded or self._name in audit_result.outvoted
+            else AuditRemedy.DISPUTE
+        )
 
     def parts_from(self, root: bytes) -> bool:
         """Whether a state that may be right has just been found not to have the group's `root`."""

@@ -141,17 +141,17 @@ class Auditing:
             raise verification.changed_beside_a_copy(step)
         elif (
             remedy := (yield from self._choose_remedy(audit_result))
-        ) is verification.Remedy.REPAIR:
+        ) is verification.AuditRemedy.REPAIR:
             shared = life.verification.lineage.donor in audit_result.outvoted
             reload = self.require_repair(step)
             reload.shared = shared
             raise reload
-        elif remedy is verification.Remedy.DISPUTE:
+        elif remedy is verification.AuditRemedy.DISPUTE:
             life.verification.disputes = True
         if life.verification.disputes != disputed:
             yield from self.report_root()
 
-    def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.Remedy]:
+    def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:
         life = self._life
         standing = life.standing
         if standing and standing.needed and life.name in audit_result.against:

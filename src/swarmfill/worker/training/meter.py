@@ -22,7 +22,7 @@ class _Totals(NamedTuple):
     training_s: float = 0.0
 
 
-class Meter:
+class TrainingMeter:
     """The trainer's thread feeds it, and any thread may `read` it."""
 
     def __init__(self) -> None:

@@ -27,7 +27,7 @@ _LEAST_OF_LAST = 0.75
 """A step has room for at least this share of the syncs of the one before."""
 
 
-class Pace(Stopwatch):
+class SyncPace(Stopwatch):
     def __init__(self, stride: float, now: float, founding: bool) -> None:
         super().__init__(now)
         self._stride = stride

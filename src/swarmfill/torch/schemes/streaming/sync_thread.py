@@ -32,7 +32,7 @@ from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.early import EarlyOffers
 from swarmfill.torch.schemes.streaming.offers import Offers, Staged, Work
-from swarmfill.torch.schemes.streaming.pace import Pace
+from swarmfill.torch.schemes.streaming.pace import SyncPace
 from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.worker import api
 
@@ -87,7 +87,7 @@ class StreamingSyncThread(SyncThread):
         self._take_hand()
         self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
         self._offers = Offers(core.name, synced, schedule, self._history, self.lease is not None)
-        self._pace = Pace(schedule.stride, time.monotonic(), founding=core.ranked)
+        self._pace = SyncPace(schedule.stride, time.monotonic(), founding=core.ranked)
         self._news = News(synced.syncs)
         self._staged: dict[int, Staged] = {}
         self._step = schedule.step_after(synced.syncs)
