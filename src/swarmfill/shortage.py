@@ -15,7 +15,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import ParamSpec, TypeVar
 
@@ -146,6 +146,28 @@ def try_start(thread: threading.Thread) -> bool:
             raise
         return False
     return True
+
+
+@contextlib.contextmanager
+def repeating(work: Callable[[], object], period_s: float, name: str) -> Iterator[None]:
+    """Does `work` on a daemon thread once a period, until the block ends.
+
+    The work must be optional, since it is left undone if there can be no thread.
+    """
+    done = threading.Event()
+
+    def repeat() -> None:
+        while not done.wait(period_s):
+            work()
+
+    thread = threading.Thread(target=repeat, name=name, daemon=True)
+    started = try_start(thread)
+    try:
+        yield
+    finally:
+        done.set()
+        if started:
+            thread.join()
 
 
 def in_background(work: Callable[[], object], name: str) -> None:

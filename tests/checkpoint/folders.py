@@ -15,7 +15,7 @@ from swarmfill.transfer import root_of
 
 
 def steps_in(folder):
-    return sorted(form.check(form.open_file(path)).step for path in folder.iterdir())
+    return sorted(form.check(form.Stored(path).map()).step for path in folder.iterdir())
 
 
 def refuse(*_, **__):
@@ -72,7 +72,7 @@ class Shelf:
         return place(self.folder / "draft", self.file, self.keep)
 
     def read(self, path):
-        contents = form.check(file := form.open_file(path))
+        contents = form.check(file := form.Stored(path).map())
         values = np.frombuffer(form.views(file, contents.description.tensors)[-1], np.float32)
         return contents.run[:1].decode(), contents.step, str(values[0]), len(contents.witnesses)
 

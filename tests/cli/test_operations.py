@@ -221,7 +221,7 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
         return json.loads(result.stdout)
 
     def step_in(path):
-        return file_format.check(file_format.open_file(path)).step
+        return file_format.check(file_format.Stored(path).map()).step
 
     site.issue(*"abcd")
     site.start("a")

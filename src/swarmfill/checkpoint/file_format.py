@@ -223,11 +223,6 @@ def write(file: IO[bytes], room: int, text: bytes, data: Iterable[bytes | memory
     file.write(digest.hexdigest().encode())
 
 
-def open_file(path: Path | str) -> memoryview:
-    """Raises `OSError`, or `ValueError` for an empty file."""
-    return Stored(path).map()
-
-
 def check(file: File, allow_damaged: bool = False) -> Contents:
     """Raises `ValueError`, with the reason, unless every byte is as it was sealed."""
     contents = read(file, allow_damaged)

@@ -60,21 +60,14 @@ def writing_back(file: IO[Any]) -> Iterator[None]:
 
     It opens the file anew, so that the writer's own `fsync` still reports any error.
     """
-    done = threading.Event()
+    path = path_of(file)
 
-    def work() -> None:
-        while not done.wait(_WRITE_BACK_S):
-            with contextlib.suppress(OSError), path.open("rb") as again:
-                os.fdatasync(again.fileno())
+    def write_back() -> None:
+        with contextlib.suppress(OSError), path.open("rb") as again:
+            os.fdatasync(again.fileno())
 
-    path, thread = path_of(file), threading.Thread(target=work, name="swarmfill-save", daemon=True)
-    started = shortage.try_start(thread)
-    try:
+    with shortage.repeating(write_back, _WRITE_BACK_S, "swarmfill-save"):
         yield
-    finally:
-        done.set()
-        if started:
-            thread.join()
 
 
 def room_in(file: IO[Any]) -> int:

@@ -8,7 +8,6 @@ import fcntl
 import glob
 import logging
 import os
-import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -149,21 +148,14 @@ def heartbeating(
     draft: Path, patience_s: float | None = None, touch: Callable[[Path], None] = os.utime
 ) -> Iterator[None]:
     """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
-    done = threading.Event()
 
     def heartbeat() -> None:
-        while not done.wait((patience_s or TURN_S) / 10):
-            with contextlib.suppress(OSError):
-                touch(draft)  # By name, so as to leave the checkpoint that it becomes alone.
+        with contextlib.suppress(OSError):
+            touch(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 
-    thread = threading.Thread(target=heartbeat, name="swarmfill-save", daemon=True)
-    started = shortage.try_start(thread)  # Without it, others only stop waiting for this writer.
-    try:
+    # Without heartbeats, others only stop waiting for this writer.
+    with shortage.repeating(heartbeat, (patience_s or TURN_S) / 10, "swarmfill-save"):
         yield
-    finally:
-        done.set()
-        if started:
-            thread.join()
 
 
 def tidy(target: Path, short_of_room: bool = False) -> None:

@@ -59,7 +59,7 @@ def test_a_checkpoint_of_an_earlier_release_restores_whole(name):
     ours = run.state.survey()[0].tensors
     for key, tensor in safetensors.torch.load_file(path).items():
         assert bits([ours[key]]) == bits([tensor]), key
-    saved = values_of(file_format.read(file_format.open_file(path)).description)
+    saved = values_of(file_format.read(file_format.Stored(path).map()).description)
     now = values_of(run.state.capture().describe())
     for key in saved.keys() - {"swarmfill", "sampler"}:
         assert now[key] == saved[key]
