@@ -38,3 +38,8 @@ Scripts and stored files depend on a few of the old words, so those stay: the st
 netfilter verdict.
 
 Class and field names are tags on the wire, so the group's protocol has a new version.
+
+## Classes with one name
+
+29 internal classes that shared a name with another got a longer one, such as `ShardPool` and `BatchPool`, or `LearnerPace` and `SyncPace`. 114 public class
+names still stand in more than one module. Some are wire tags, documented names or the simulator's stand-ins, and the rest are yet to be renamed.
