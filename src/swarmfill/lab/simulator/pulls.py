@@ -119,6 +119,7 @@ class Pulls:
             self.rolling = rolling = self._puller.start(Rolling, terms, self.target, self._calls)
             rolling.roster.shunned |= shunned
             rolling.keeps_roots = world.job.claim == "exact"
+            rolling.is_suspected = self.setbacks.suspects_apply
             try:
                 return effects.Loaded(*(yield from rolling.begin(reuse, pull.intact, own)), None)
             except Restart as restart:

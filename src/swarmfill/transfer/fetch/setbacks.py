@@ -17,6 +17,10 @@ class Setbacks:
         self._restarts = self._suspicions = 0
         self._shunned: frozenset[str] = frozenset()
 
+    @property
+    def suspects_apply(self) -> bool:
+        return self._suspicions > 0
+
     def begin(self) -> frozenset[str] | None:
         """The donors that the next pull avoids, or None if it must not roll.
 

@@ -65,6 +65,7 @@ class Pulls:
                 on_progress=progressed,
             )
             drive.join.keeps_roots = self._versioning.exact
+            drive.join.is_suspected = self._setbacks.suspects_apply
             try:
                 run, step = drive.run(drive.join.begin(reuse, intact, own))
             except Restart as restart:
