@@ -393,6 +393,8 @@ class Knocked(Message, frozen=True):
     member: Member
     reached: bool
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
+    by: str = ""
+    """If set, the message says only that this member has reached a newcomer."""
 
 
 class Motion(Message, frozen=True):

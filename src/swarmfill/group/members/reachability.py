@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from swarmfill.group.context import Context
-from swarmfill.group.log.records import Member
+from swarmfill.group.log.records import Member, View
 from swarmfill.group.messages import Knock, Knocked
 
 _FIRST_S = 0.5
@@ -120,22 +120,27 @@ class Knocker:
             if door.reached and member.address == address:
                 self._doors[member] = _Door(self._context.clock.now)
 
-    def answered(self, member: Member, reached: bool | None) -> bool:
-        """Whether to tell the leader. None: its host answered, and it did not."""
+    def answered(self, member: Member, reached: bool | None, hops: int) -> Knocked | None:
+        """What to tell the leader. `reached` is None if its host answered, and it did not."""
         context, door = self._context, self._doors.get(member)
         if door is None:
-            return False
+            return None
         undialable = member.name in context.view.undialable
         if reached:
             door.reached = True
-            return (undialable and door.failed) or not context.view.started
+            if (undialable and door.failed) or not context.view.started:
+                return Knocked(member, True, hops)
+            if undialable or member.name in context.view.ranked or not _is_wary(context.view):
+                return None
+            return Knocked(member, True, hops, context.me.name)
         door.since = context.clock.now
         if reached is None or (context.peers.returned_at >= door.knocked_at and not undialable):
-            return False  # A pause, or a cut that has healed meanwhile.
+            return None  # A pause, or a cut that has healed meanwhile.
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
         again, door.failed = door.failed, True
-        return again or undialable or (lasted and context.peers.confirms(member))
+        is_sure = again or undialable or (lasted and context.peers.confirms(member))
+        return Knocked(member, False, hops) if is_sure else None
 
 
 class Reports:
@@ -145,6 +150,8 @@ class Reports:
         self._context, view = context, context.view
         self._reached: set[Member] = set()
         """Founders that have answered a knock."""
+        self._reached_by: dict[Member, set[str]] = {}
+        """For each newcomer that waits for a rank: the members whose knocks it has answered."""
         self._told_at = dict.fromkeys(
             map(view.members.__getitem__, view.undialable), context.clock.now
         )
@@ -182,11 +189,17 @@ class Reports:
         """Newcomers that are to wait for their knocks, in a run that has undialable members
         already.
 
-        An undialable one that owned stripes would stall the sum.
+        An undialable one that owned stripes would stall the sum. The wait ends once every voter
+        and every undialable member has reached it.
         """
         view = self._context.view
-        wary = view.undialable and view.is_striped(view.length)
-        return self._admitted_within(_VERDICT_S) - {*view.undialable} if wary else set()
+        new = self._admitted_within(_VERDICT_S) - {*view.undialable} if _is_wary(view) else set()
+        self._reached_by = {m: by for m, by in self._reached_by.items() if m.name in new}
+        return new - {
+            member.name
+            for member, by in self._reached_by.items()
+            if view.members.get(member.name) == member and by >= {*view.voters, *view.undialable}
+        }
 
     def _admitted_within(self, seconds: float) -> set[str]:
         context, names = self._context, set[str]()
@@ -198,7 +211,10 @@ class Reports:
 
     def take(self, report: Knocked, suspects: Collection[str]) -> None:
         member = report.member
-        if report.reached:  # Whoever still cannot dial it then says so again at once.
+        if report.by:
+            if self._context.view.members.get(member.name) == member:
+                self._reached_by.setdefault(member, set()).add(report.by)
+        elif report.reached:  # Whoever still cannot dial it then says so again at once.
             self._told_at.pop(member, None)
             if not self._context.view.started:
                 self._reached.add(member)
@@ -213,3 +229,8 @@ class Reports:
             if now - at < _LEASE_S and view.has(member.name, member.incarnation)
         }
         return tuple(sorted(member.name for member in self._told_at))
+
+
+def _is_wary(view: View) -> bool:
+    """Whether newcomers wait for their knocks before they get a rank."""
+    return bool(view.undialable) and view.is_striped(view.length)

@@ -30,7 +30,7 @@ from swarmfill.group.members import change_log, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Disconnect, Envelope, Knocked, Motion, Moved
+from swarmfill.group.messages import Disconnect, Envelope, Motion, Moved
 from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Heartbeats
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
@@ -288,13 +288,8 @@ class Node:
         if call:
             if reached and self.replica and self.replica.office:
                 self.replica.office.roll.reached(member, call)
-        elif self._knocker.answered(member, reached) and self.replica:
-            report(
-                self.context,
-                self.replica,
-                self._follower,
-                Knocked(member, bool(reached), REQUEST_HOPS),
-            )
+        elif (news := self._knocker.answered(member, reached, REQUEST_HOPS)) and self.replica:
+            report(self.context, self.replica, self._follower, news)
 
     def introduced(self, dialled: str, advertised: str) -> None:
         """A source calls itself by another address, under which its messages will come."""
