@@ -495,3 +495,11 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_
     world.pause("w0", pause_s)
     world.timeline.run(80)
     assert world.whole()
+
+
+def test_a_newcomer_that_all_can_dial_does_not_wait_for_its_knocks_to_fail():
+    world = labs("aBBCC", striped=True)
+    world.join(Host("new"))
+    run_briskly_until(world, lambda: "new" in view(world).members)
+    world.timeline.run(1.5)
+    assert "new" in view(world).ranked

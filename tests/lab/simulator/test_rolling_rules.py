@@ -17,6 +17,7 @@ from swarmfill.transfer.fetch.setbacks import Setbacks
 from swarmfill.transfer.serve.orders import Orders
 from tests.lab.simulator.rolling import PARTS, get_in, rolling_group
 from tests.lab.simulator.staging import (
+    assert_needs_its_rule,
     gaps_s,
     group,
     run_briskly_until,
@@ -162,6 +163,18 @@ def judge_only_the_common_state(check, ours, judge=Check.judge):
 def shun_nobody(setbacks, restart, failed=Setbacks.failed):
     restart.corrupt = frozenset()
     failed(setbacks, restart)
+
+
+def test_a_second_roll_ends_as_soon_as_apply_has_spoiled_the_common_state():
+    def story():
+        world = rolling_group(separable=False)
+        joiner = world.join(Host("w3"))
+        run_briskly_until(world, lambda: joiner.pulls.setbacks.suspects_apply)
+        world.timeline.run(world.job.transfer_s / 2)
+        assert joiner.pulls.setbacks.fallback
+        get_in(world, joiner)
+
+    assert_needs_its_rule(story, Rolling, "_compare_common", lambda *_: iter(()))
 
 
 def test_pieces_whose_orders_reach_one_donor_late_come_at_another_step():

@@ -9,7 +9,7 @@ from swarmfill.lab.simulator.target import Target
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch.logged import LogCheck
 from swarmfill.transfer.fetch.swarm import SwarmPlanner
-from tests.lab.simulator.staging import listen, run_briskly_until, watch
+from tests.lab.simulator.staging import listen, next_step, run_briskly_until, watch
 from tests.lab.simulator.swarms import Refill
 
 
@@ -168,6 +168,30 @@ def test_a_peer_that_sends_very_slowly_does_not_hold_the_other_back(monkeypatch)
     refill.finish(refill.joiners[1:])
     unshared_s = 2 * refill.world.job.transfer_s / refill.world.network.uplinks["z"]
     assert refill.joiners[1].join_s < unshared_s + 0.5
+
+
+def test_a_peer_that_was_slow_for_a_while_is_tried_again(monkeypatch):
+    refill = with_a_standby(monkeypatch)
+    world = refill.world
+    world.network.uplinks["z"], world.network.send_shares["spare"] = 0.05, 0.005
+    joiner = world.join(Host("new", "z"), refill.members)
+    world.timeline.run(3)
+    del world.network.send_shares["spare"]
+    refill.finish([joiner])
+    assert refill.crossings < 0.5
+
+
+@pytest.mark.parametrize("name", ["j0", "j1", "j2", "j3"])
+def test_a_joiner_does_not_wait_for_updates_from_a_member_that_has_left(monkeypatch, name):
+    """The leaver lingers for as long as the joiner asks it, and gets no update meanwhile."""
+    monkeypatch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
+    refill = Refill(monkeypatch, 0, regions="aaaa", update_bytes=1 << 20)
+    world = refill.world
+    next_step(world)
+    world.leave("w0")
+    world.timeline.run(0.15)
+    refill.finish([joiner := world.join(Host(name), refill.members[::-1])])
+    assert joiner.join_s < 2
 
 
 def a_peer_passes_on_a_flipped_bit(monkeypatch):

@@ -147,6 +147,12 @@ class Fetcher:
         held = self._held.items()
         self._held = {key: at for key, at in held if at > oldest and not self._answer(*key)}
 
+    def decline_held(self) -> None:
+        """This worker will get no further update, so the peers have to ask somebody else."""
+        context, held, self._held = self._context, self._held, {}
+        for address, fetch in held:
+            context.send(context.peers.at(address), Slice(fetch.index, fetch.start, fetch.stop))
+
     def finished(self) -> Iterator[tuple[Record, Payload]]:
         """Each record that follows the view, with an update that matches its digest."""
         self.answer_held()

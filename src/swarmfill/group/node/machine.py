@@ -576,6 +576,7 @@ class Node:
             follower.poll_as_member(view, upstream and view.members[upstream].address)
         elif leaving and not (context.member or self._requester.admitting):
             follower.stop()
+            follower.fetcher.decline_held()
         else:
             follower.poll_as_learner(view, view.step)
         if follower.failure:
