@@ -1,15 +1,17 @@
-# A joiner whose `apply` is not separable pulls three times, and is ranked late
+# A joiner whose `apply` is not separable fetched every byte three times
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
-**Found by** a run of fresh seeds, by a model: seed 772001772. It fails at 01f64e6 too.
+**Found by** runs of fresh seeds, by a model: seeds 772001772 and 1300019590.
 
-**How it showed.** A newcomer had no rank 10 s after its `join` began: "with a member that all can dial, not every gradient is used". No gradient was lost, and NAT plays no part.
+**How it showed.** Five such joiners behind one narrow link took 108 s. A lone one had no rank 10 s after its `join` began, which had [a second cause](dialable-newcomer-waits-for-knocks.md).
 
-**Cause.** Its `apply` is not separable and spoils the common state, so it rolled twice in vain (3.7 s), and then pulled at one step (2.3 s). Spots then took seven steps of 0.77 s to cover its state. It had a rank after about 11 s, and trained from there on.
+**Cause.** Such an `apply` spoils the common state at the first update, but only the last check found that out, after the last byte. A flipped bit looks the same, so the joiner rolled a second time, again to the last byte, before it pulled at one step.
 
-Seed 1300019590 looks alike, but was not traced. There five such joiners each roll in vain for 20 to 45 s at a time, and one is still no member two minutes after the network has healed.
+**Fix.** The second roll compares the common state with its donor's at every step, and ends at the first difference. In the two seeds it lasts 0.4 to 1.3 s, against 1.9 s and 25 to 45 s. The five joiners take 52 s. The first roll is still in vain.
 
-**Tried.** With no second roll the seed passes, and so do 421 tests of rolling and of the operator. But that undoes c2a560a: one flip in a joiner's common state would end its rolling for good, and a budget may then refuse the whole pull. A refused join is worse than two seconds, so it was undone.
+**Tried.**
+- No second roll. One flip in a joiner's common state would then end its rolling for good, and a budget may refuse the whole pull (c2a560a).
+- Comparing in the first roll too, for a step or two and with two witnesses. The lone joiner gained 0.3 s more, the five took 78 s, and every ordinary joiner would have paid for the hashes.
 
-**Test.** `tests/known/test_stories.py::test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time`
+**Test.** `tests/lab/simulator/test_rolling_rules.py::test_a_second_roll_ends_as_soon_as_apply_has_spoiled_the_common_state`

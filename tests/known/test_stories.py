@@ -12,8 +12,3 @@ def known(reason):
 @known("The donors do not hold all of the step for it, so the joiner pulls twice.")
 def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)
-
-
-@known("It rolls twice before it pulls at one step, and scrub ranges must then cover its state.")
-def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
-    play(772001772)

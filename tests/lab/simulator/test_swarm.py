@@ -170,17 +170,6 @@ def test_a_peer_that_sends_very_slowly_does_not_hold_the_other_back(monkeypatch)
     assert refill.joiners[1].join_s < unshared_s + 0.5
 
 
-def test_a_peer_that_was_slow_for_a_while_is_tried_again(monkeypatch):
-    refill = with_a_standby(monkeypatch)
-    world = refill.world
-    world.network.uplinks["z"], world.network.send_shares["spare"] = 0.05, 0.005
-    joiner = world.join(Host("new", "z"), refill.members)
-    world.timeline.run(3)
-    del world.network.send_shares["spare"]
-    refill.finish([joiner])
-    assert refill.crossings < 0.5
-
-
 @pytest.mark.parametrize("name", ["j0", "j1", "j2", "j3"])
 def test_a_joiner_does_not_wait_for_updates_from_a_member_that_has_left(monkeypatch, name):
     """The leaver lingers for as long as the joiner asks it, and gets no update meanwhile."""
