@@ -10,4 +10,6 @@ Subject: Operators. Rank 2. Fixed.
 
 The marks do not follow copies or new views of the arrays, nor a `State` of the program's own that takes no weak reference. A failed join sets no mark: its error has `state_changed`.
 
+A later independent test, by a model, found that a folder which was emptied midway still raised a `BadCheckpoint`, whose class says that nothing was loaded. It now raises a plain `SwarmfillError`.
+
 **Tests.** `tests/checkpoint/test_buckets.py`, `tests/torch/test_buckets.py`.

@@ -256,6 +256,22 @@ def test_a_reader_whose_checkpoint_is_replaced_takes_the_new_one(bucket, request
     assert bucket.restored() == 2
 
 
+def test_a_folder_that_is_emptied_midway_does_not_pass_for_one_with_no_checkpoint(bucket):
+    """A program may start afresh after a `ConfigError`, which says that nothing was loaded."""
+
+    def vanish(_, path):
+        if path.endswith("/000001"):
+            bucket.objects.delete(manifests)
+            return 404
+        return None
+
+    bucket.save("x", 1)
+    manifests, bucket.proxy.meddle = bucket.manifests(), vanish
+    with pytest.raises(SwarmfillError, match=r"no .*checkpoint.*do not train on it") as raised:
+        swarmfill.restore(state_of(0), bucket.url)
+    assert not isinstance(raised.value, ConfigError)
+
+
 def fail_at_the_last_object(bucket, fault):
     for step in 1, 2:
         bucket.save("x", step)

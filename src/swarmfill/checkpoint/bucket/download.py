@@ -82,7 +82,7 @@ class Download:
             return Remote(self._bucket, *manifests.decode(text))
         for key, error in catalog.unreadable.items():
             raise ValueError(f"{key} may be the current checkpoint, but {error}")
-        if not catalog.checkpoints:
+        if not (catalog.checkpoints or self._has_loaded):
             raise NoCheckpoint(self._refusal("it holds no checkpoint"))
         if not (best := current(catalog.checkpoints)):
             raise ValueError("it holds no current checkpoint")
