@@ -223,6 +223,20 @@ def test_a_restore_takes_new_settings_and_a_join_takes_the_runs(caplog):
     assert restored(group.sampler.state, Sampler(80, 4, epochs=2)).done
 
 
+def test_a_run_that_is_restored_with_fewer_epochs_soon_after_deaths_ends():
+    for seed in range(600):
+        draw, group = random.Random(seed), Group(Sampler(40, 4, epochs=100, seed=seed), 4)
+        for _ in range(draw.randrange(4, 30)):
+            fates = {draw.choice(group.members): 0} if draw.random() < 0.4 else {}
+            group.step(lambda name, _, fates=fates: fates.get(name))
+            if fates:
+                group.join()
+        epochs = group.sampler.epoch + 1
+        group.sampler = restored(group.sampler.state, Sampler(40, 4, epochs=epochs, seed=seed))
+        group.seen = collections.Counter({k: n for k, n in group.seen.items() if k[0] < epochs})
+        group.finish()
+
+
 def test_a_restore_onto_another_data_set_starts_at_its_beginning(caplog):
     group = Group(Sampler(80, 8), 2)
     group.step()

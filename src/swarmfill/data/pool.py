@@ -186,7 +186,8 @@ class BatchPool:
     # Samples that may end workers.
 
     def _note_dangerous(self, lent: Sequence[Span]) -> None:
-        out = (*self.quarantine, *lent)
+        # A restore can lower `epochs`. A batch beyond the end is never tried, so it bars nothing.
+        out = (span for span in (*self.quarantine, *lent) if self._exists(span.start))
         self._dangerous = [span for span in out if quarantine.is_dangerous(span.record)]
         self._dangerous_epochs = sorted({*map(self.epoch_of, self._dangerous)})
         self._dangerous_samples = {}
