@@ -1,4 +1,4 @@
-# Three workers and three holders. docs/deployment.md says how to make the Secret and found the run.
+# Three workers and three holders. docs/operations.md says how to make the Secret and found the run.
 # There is no liveness probe, since a pod that seems stuck may hold the last copy of the state.
 apiVersion: v1
 kind: ConfigMap

@@ -1,4 +1,4 @@
-"""A small language model under streaming DiLoCo. It saves on SIGTERM. See docs/deployment.md.
+"""A small language model under streaming DiLoCo. It saves on SIGTERM. See docs/operations.md.
 
 A worker joins the run, unless the file `found` is in its working directory. It then deletes that
 file and founds, so whatever restarts it never starts a second history. It restores the checkpoint,

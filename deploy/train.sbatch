@@ -1,5 +1,5 @@
 #!/bin/bash
-# One worker on each node, for a run that lies wholly within this job. See docs/deployment.md.
+# One worker on each node, for a run that lies wholly within this job. See docs/operations.md.
 #SBATCH --job-name=swarmfill --nodes=3 --ntasks-per-node=1
 #SBATCH --requeue --no-kill --open-mode=append
 # Two jobs of this name never run at once.
@@ -28,6 +28,7 @@ worker() {
 
 # Slurm has ended the earlier workers on every node that it can reach. Any other node of an earlier
 # start may still be training, so it stays on the list, and nothing is restored until it answers.
+# If such a node is gone for good, delete its lines from the file nodes-used, and requeue the job.
 ours=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 silent=$(sinfo --noheader --Node --dead --format=%N)
 echo "$ours" >>nodes-used

@@ -3,7 +3,19 @@
    The method is a patched frame of reference. With its sign rotated to the lowest bit, a float's
    bits rise with its magnitude, and neighboring weights have like magnitudes. So a run keeps only
    the low bits of each value's distance from a base, and a patch for each of the few that need more.
-   docs/transfer.md has the format. */
+
+   A packed block starts with one byte. Its low two bits count the bytes before the block's first
+   float, which follow as they are. The rest is padded with zeros and cut into stretches of 2,048
+   bytes. Each stretch is two runs of 512 values: its two halves or, if bit 2 of the first byte is
+   set, the low and then the high halves of its 32-bit words. A run is, in little-endian order:
+
+   1 byte          The width in bits: 0 if every value equals the base, 16 if the values follow as
+                   they are, or else 11, 12 or 14.
+   1 byte          The number of patches.
+   2 bytes         The base. A value's distance is its bits, rotated left by one, minus the base.
+   64 x width      The low bits of the distances. Values and these 16-bit words both lie in rows of
+                   32. Each column of words holds that column of distances, from the lowest bit up.
+   2 x patches     A value's place in the low 9 bits, and above them the rest of its distance. */
 #include "pack.h"
 
 #include <string.h>

@@ -1,4 +1,4 @@
-"""The packed form of a block as docs/transfer.md gives it, written apart from the native code."""
+"""The packed form of a block as pack_runs.h describes it, written apart from the native code."""
 
 import struct
 

@@ -22,11 +22,11 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from tests.cli.site import ROOT, eventually, scrape
+from tests.pages import section
 from tests.ports import free_port
 from tests.transfer.conftest import unhurried as unhurried
 
 MANUAL = (ROOT / "docs/operations.md").read_text()
-MONITORING = (ROOT / "docs/monitoring.md").read_text()
 
 FLIPS_A_BIT_WHEN_TOLD = """
 import os, runpy, sys, threading, time, swarmfill
@@ -69,16 +69,16 @@ def test_the_manuals_examples(site):
         env = os.environ | {"PATH": path, "MEMBER": site.addresses.get("m", "")}
         return subprocess.check_output(["bash", "-ec", script], env=env, text=True)
 
-    before, after = (
-        "".join(re.findall(r"```sh\n(.*?)```", part, re.S)) for part in MANUAL.split("## Watching")
-    )
-    assert "name     oslo/a1" in shell(before)
+    scripts = re.compile(r"```sh\n(.*?)```", re.S).findall
+    *certify, watch, renew, revoke = scripts(MANUAL)
+    [pull] = scripts(section("checkpoints.md", "Save"))
+    assert "name     oslo/a1" in shell("".join(certify) + renew)
     Authority.load(Path("run")).issue(Path("m"), "m")
     site.start("m", region="[red]\x1b[2J")
-    output = shell(after + "".join(re.findall(r"```sh\n(.*?)```", MONITORING, re.S)))
+    output = shell(watch + pull + revoke)
     for words in (
         "[red]?[2J (1)",
-        "A join of 24.0 GB",
+        "A join of 27.0 GB",
         "use OpenSSL",
         "Wrote step",
         "training_step",
@@ -94,6 +94,12 @@ def test_the_manuals_examples(site):
     site.start("m")
     site.logged("m", f"a member at step {step},")
     assert site.status("m")["revoked"] == ["oslo/", "oslo/a1"]
+
+
+def test_the_manuals_settings_load(tmp_path):
+    (path := tmp_path / "worker.toml").write_text(re.search(r"```toml\n(.*?)```", MANUAL, re.S)[1])
+    config = swarmfill.Config.load(path)
+    assert config.advertise in config.neighbors
 
 
 def test_a_revocation_reaches_members_open_links_and_later_joiners(site):
@@ -187,11 +193,11 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     eventually(lambda: re.search(r"standing by +spare", site.run("status", "a").stdout))
     metrics = eventually(lambda: "training_step" in (found := served(port)) and found)
     assert metrics["members"] == "1.0"
-    table = MONITORING[MONITORING.index("| `swarmfill_`") : MONITORING.index("## Alerts")]
+    table = section("operations.md", "Watch a run").split("`swarmfill_`")[1]
     # tests/deploy scrapes a loss, and the simulator has links that are slow enough to time.
     unknown = {"loss", "link_up_bytes_per_second", "link_down_bytes_per_second"}
     later = {"join_phase_seconds", "join_donor_bytes", "checkpoint_timestamp_seconds"}
-    listed = set(re.findall(r"`(\w+)`", table)) - {"swarmfill_"}
+    listed = set(re.findall(r"`(\w+)`", table))
     assert listed >= unknown | later and {*metrics} == listed - unknown - later
 
     site.start("b", via="a", metrics=str(port := free_port()))

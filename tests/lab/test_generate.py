@@ -44,7 +44,7 @@ def test_a_few_donors_are_far_more_popular():
 @pytest.mark.parametrize("name", ["eighth", "crowd"])
 def test_the_documented_command_draws_the_standard_scenario(name):
     root = Path(__file__).parents[2]
-    page = (root / "docs" / "scenarios.md").read_text().replace("\\\n", "")
+    page = (root / "scenarios" / "README.md").read_text().replace("\\\n", "")
     command = re.search(f"swarmfill (lab generate --name {name} .*)", page)[1]
     drawn = CliRunner().invoke(main, command).stdout_bytes
     assert drawn == (root / "scenarios" / f"{name}.json").read_bytes()

@@ -129,7 +129,7 @@ def test_no_damage_raises_anything_but_a_config_error():
 
 
 def test_the_manuals_example_is_a_scenario():
-    page = (FOLDER.parent / "docs" / "scenarios.md").read_text()
+    page = (FOLDER.parent / "docs" / "lab.md").read_text()
     example = page.split("```json")[1].split("```")[0]
     assert len(scenario.parse(example.encode()).events) == 2
 

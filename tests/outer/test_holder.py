@@ -157,7 +157,7 @@ def test_another_kind_of_run_is_refused_by_name(run, kind):
 
 def test_the_manuals_evaluator_runs(run):
     run.trainer("w0")
-    page = (Path(__file__).parents[2] / "docs/holders.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/operations.md").read_text()
     steps = []
 
     def evaluate(model, step):

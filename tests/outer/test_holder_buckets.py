@@ -5,7 +5,6 @@ import re
 import shlex
 import signal
 import threading
-from pathlib import Path
 
 import pytest
 import safetensors.torch
@@ -17,10 +16,11 @@ from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
 from tests.outer.holding import Model, Run, build
+from tests.pages import section
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.support import replicated
 
-PAGE = (Path(__file__).parents[2] / "docs/buckets.md").read_text()
+PAGE = section("checkpoints.md", "Use a bucket")
 
 
 @pytest.fixture
@@ -42,9 +42,9 @@ def test_the_manuals_example_runs_while_the_group_trains(run, bucket):
     for line in example("sh").splitlines():
         result = run.command(*shlex.split(line)[1:])
         assert result.exit_code == 0, result.output
-    exec(example("python"), names := {"swarmfill": swarmfill, "scheme": build(Model())})
+    exec(example("python"), names := {"swarmfill": swarmfill, "replica": build(Model())})
     exported = safetensors.torch.load(bucket.objects.get("exported/model.safetensors", 1 << 30))
-    synced = names["scheme"].synced()
+    synced = names["replica"].synced()
     assert names["step"] and synced
     assert_same({name: exported[name].to(each.dtype) for name, each in synced.items()}, synced)
     assert run.command("export", bucket.url, str(run.folder / "out")).exit_code == 0

@@ -1,4 +1,4 @@
-"""The report of a run. docs/lab.md describes every field."""
+"""The report of a run. A time that was never reached is null."""
 
 from __future__ import annotations
 
@@ -40,6 +40,15 @@ class DonorEntry(Struct, kw_only=True):
 
 
 class JoinEntry(Struct, kw_only=True):
+    """One `join` event. `start_ms` and `promoted_ms` are on the run's clock.
+
+    The other times count from the call, or from a standby's promotion: `transfer_ms` until every
+    shard is verified, `join_ms` until the call returns, and `contribute_ms` until a step has used
+    its gradient. `phases` says when each phase ended. `snapshot_step` is the step that was pulled,
+    and `commit_step` that of the admission. Only `wire_bytes` counts compressed bytes. `fallback`
+    says why a state with parts was pulled at one step.
+    """
+
     host: str
     outcome: Literal["committed", "refused", "killed", "unfinished"] = "unfinished"
     start_ms: float | None = None
@@ -64,6 +73,12 @@ class JoinEntry(Struct, kw_only=True):
 
 
 class CrowdEntry(Struct, kw_only=True):
+    """Joins that began together, with two lower bounds on the last of them.
+
+    `donors_bound_ms` holds if each joiner gets every byte from its own neighbors, and
+    `swarm_bound_ms` if joiners also pass on each byte as it lands.
+    """
+
     hosts: list[str]
     last_join_ms: float | None
     donors_bound_ms: float
@@ -71,6 +86,13 @@ class CrowdEntry(Struct, kw_only=True):
 
 
 class WorkerEntry(Struct, kw_only=True):
+    """One host, over all its processes.
+
+    `max_pause_ms` is the longest that serving one join blocked its training, and `max_step_ms` its
+    longest gap between two steps. `peak_rss_bytes` covers the trainer and the sidecar. The final
+    step and digest are null unless it was a running member at the end.
+    """
+
     host: str
     steps: int
     max_pause_ms: float

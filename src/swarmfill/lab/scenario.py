@@ -1,4 +1,4 @@
-"""The scenario file: hosts, links and events. docs/scenarios.md describes every field."""
+"""The scenario file: hosts, links and events. docs/lab.md describes every field."""
 
 from __future__ import annotations
 
