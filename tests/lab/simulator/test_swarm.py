@@ -59,6 +59,19 @@ def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors):
     assert refill.crossings < 0.1 and "spare" not in joiner.pulls.pulled.witnesses
 
 
+@pytest.mark.parametrize("first_share", [1, 0.005, 0.001])
+def test_an_idle_standby_takes_over_what_a_narrow_link_would_bring_late(monkeypatch, first_share):
+    """The members' first orders are half of this state. The standby may be slow at first."""
+    refill = with_a_standby(monkeypatch)
+    network = refill.world.network
+    network.uplinks["z"], network.send_shares["spare"] = 0.05, first_share
+    joiner = refill.world.join(Host("new", "z"), refill.members)
+    refill.world.timeline.run(3)
+    del network.send_shares["spare"]
+    refill.finish([joiner])
+    assert refill.crossings < 0.35
+
+
 def beside_a_holder(monkeypatch, seed, regions, stable=False):
     refill = Refill(monkeypatch, 0, seed, regions=regions)
     holder = refill.world.join(Host("m:1", "z", stable=stable), refill.members, standby=True)

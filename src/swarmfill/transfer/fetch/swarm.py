@@ -117,6 +117,7 @@ class SwarmPlanner(Planner):
         self._drop_slow_peers(peers)
         self._drop_duplicate_imports(near)
         self._fetch_from(peers)
+        self._relieve_importers(peers)
         self._import(peers, near)
         self.imported |= {n for n, draft in ledger.drafts.items() if draft not in self._from_peers}
         self.imported -= ledger.free
@@ -152,10 +153,35 @@ class SwarmPlanner(Planner):
         full = peer.queue and len(shards) > peer.room
         if full or self._is_too_slow(peer, peer.finish_s(size), part_group, peers):
             return False
+        self._begin_at(peer, part_group)
+        return True
+
+    def _begin_at(self, peer: Supplier, part_group: int) -> None:
+        size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
         del self._free[bisect.bisect_left(self._free, (size, part_group))]
         self._assign_to_peer(peer, self._ledger.open(part_group, opener=peer.name), shards)
         self.imported.discard(part_group)
-        return True
+
+    def _relieve_importers(self, peers: Sequence[Supplier]) -> None:
+        """A peer that has nothing else to give takes over an import that would come far later."""
+        idle = (d for d in peers if d.offer.near_peer and not (d.owed_bytes or d.flow.young))
+        members = (d for d in self.importers if not (d.offer.peer or d.flow.young))
+        slow = [each for each in members if each.end_s() > _SLOWER_S]
+        for peer in idle if slow else ():
+            if draft := self._slow_import(peer, slow):
+                self._start_again(draft, "a peer is far quicker", failed=False)
+                self._begin_at(peer, draft.part_group)
+                self._fetch_from([peer])
+
+    def _slow_import(self, peer: Supplier, members: Sequence[Supplier]) -> Draft | None:
+        """The last in some member's queue, if none of it has come and the peer can give it."""
+        for member in sorted(members, key=Supplier.end_s, reverse=True):
+            draft = next(reversed((member.planned or member.queue).values()), None)
+            if draft and self._can_give(peer, draft.part_group) and not self._come_bytes(draft):
+                size = self._shape.part_group_bytes[draft.part_group]
+                if member.end_s() > _SLOWER * peer.finish_s(size) + _SLOWER_S:
+                    return draft
+        return None
 
     def _can_give(self, peer: Supplier, part_group: int) -> bool:
         if part_group not in peer.held or self._failures[peer.name, part_group] >= _TRIES:
