@@ -2,7 +2,12 @@
 
 import pytest
 
+from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
+from tests.lab.simulator.nats import labs
+from tests.lab.simulator.staging import gaps_s, group, take_steps
+from tests.lab.simulator.stripes import slow_down
+from tests.lab.simulator.swarms import beside_a_misread_peer
 
 
 def known(reason):
@@ -12,3 +17,26 @@ def known(reason):
 @known("The donors do not hold all of the step for it, so the joiner pulls twice.")
 def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)
+
+
+@known("It keeps its vote, and only a worker that is no member stands aside.")
+def test_one_of_three_that_cannot_receive_the_updates_does_not_pull_again_and_again():
+    world = group("aaa", update_bytes=2 << 20, log_steps=20)
+    take_steps(world, 12)
+    slow_down(world, "w1", 0.02)
+    world.timeline.run(90)
+    assert world.workers["w1"].life.pulls <= 2
+
+
+@known("A peer that gets no orders is not measured again.")
+def test_a_peer_that_once_measured_as_very_slow_is_used_again(monkeypatch):
+    assert beside_a_misread_peer(monkeypatch).crossings < 0.5
+
+
+@known("Its first sum has owners that it cannot dial.")
+def test_the_first_joiner_from_outside_a_nat_costs_sums_in_stripes_under_a_second():
+    world = labs("AAAAA", striped=True)
+    steps = len(world.checker.step_times)
+    world.join(Host("new", "b", nat="D"))
+    world.timeline.run(12)
+    assert max(gaps_s(world, steps)) < world.job.step_s + 1

@@ -4,6 +4,7 @@ from collections import Counter
 
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.model import Host
+from swarmfill.transfer.fetch.supplier import Supplier
 from tests.lab.simulator.staging import group, take_steps
 
 PARTS = (1 << 17,) * 60
@@ -33,3 +34,25 @@ class Refill:
     def finish(self, joiners=None):
         joiners = joiners or self.joiners
         self.world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")
+
+
+def beside_a_misread_peer(monkeypatch):
+    refill, misread = Refill(monkeypatch, 0), []
+
+    def observed(supplier, *arguments, observe=Supplier.observe):
+        """As if a pause had spoiled the reading that was taken with its last bytes."""
+        observe(supplier, *arguments)
+        flow = supplier.flow
+        if supplier.offer.peer and not flow.young and not misread:
+            flow.rate = flow.meter.rate = 1000.0
+            misread.extend(() if supplier.owed_bytes else [True])
+
+    world = refill.world
+    standby = world.join(Host("spare", "z"), refill.members, standby=True)
+    world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
+    world.timeline.run(1)
+    refill.crossed_bytes.clear()
+    world.network.uplinks["z"] = 0.05
+    monkeypatch.setattr(Supplier, "observe", observed)
+    refill.finish([world.join(Host("new", "z"), refill.members)])
+    return refill

@@ -10,7 +10,7 @@ from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch.logged import LogCheck
 from swarmfill.transfer.fetch.swarm import SwarmPlanner
 from tests.lab.simulator.staging import listen, next_step, run_briskly_until, watch
-from tests.lab.simulator.swarms import Refill
+from tests.lab.simulator.swarms import Refill, beside_a_misread_peer
 
 
 @pytest.mark.parametrize(("claim", "most"), [("exact", 1.2), ("", 1.4)], ids=["streaming", "dense"])
@@ -70,6 +70,10 @@ def test_an_idle_standby_takes_over_what_a_narrow_link_would_bring_late(monkeypa
     del network.send_shares["spare"]
     refill.finish([joiner])
     assert refill.crossings < 0.35
+
+
+def test_what_only_a_peer_that_is_passed_over_holds_is_imported(monkeypatch):
+    assert beside_a_misread_peer(monkeypatch).world.workers["new"].life.pulls == 1
 
 
 def beside_a_holder(monkeypatch, seed, regions, stable=False):

@@ -285,7 +285,8 @@ class SwarmPlanner(Planner):
             far = set[int]().union(*(d.held | d.claims for d in peers if not d.offer.near_peer))
             return sorted(uncovered, key=far.__contains__)
         givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
-        rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers)
+        # One that owes nothing by now has been passed over, whatever rate might be hoped of it.
+        rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers if d.owed_bytes)
         awaited = {n for n in free if not any(self._can_give(d, n) for d in givers)}
         if any(each.flow.reading.rtt_s < FAR_S for each in self.importers):
             # With no crowd to relieve, a near member is as good a source as a near standby.
