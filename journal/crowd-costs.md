@@ -49,6 +49,22 @@ A trainer beside its holder took 28 MB of 100 from far donors before it had hear
 orders back if they know of a worker at the joiner's host. The joiner then uses only that worker, once the connection has proved to be local, since a NAT gives several machines one host.
 On real processes, with the members 2 and 60 ms away, its machine received 0.04 and 0.11 MB.
 
+## An idle peer
+
+A near peer now [takes over slow imports](bugs/idle-peer-beside-slow-imports.md). By itself, in the simulator, that took a join beside a standby from 10.3 to 3.8 s
+where the far link had a twentieth of the joiner's rate, from 5.2 to 3.5 s at a tenth, and from 2.9 to 2.5 s at a fifth. At two fifths it gained nothing.
+
+It and [a second fix](bugs/passed-over-peer-blocks-imports.md) gain nothing that can be measured where the cores are the limit. These are three runs in turn on 32 cores, with stock hosts.
+The host was calm only in the second of each.
+
+| | before | after |
+| --- | --- | --- |
+| `lost-region`: last join, s | 8.8, 6.4, 7.3 | 6.1, 6.4, 6.9 |
+| ... crossings | 1.55, 1.29, 1.45 | 1.45, 1.50, 1.53 |
+| `pile-up`: p95, s | 9.2, 7.1, 7.9 | 7.3, 7.0, 7.0 |
+| ... training lost, s | 6.2, 4.6, 5.3 | 5.0, 4.6, 3.8 |
+| `mixed`, lone joins, one run: median and p95, s | 0.32, 0.37 | 0.35, 0.35 |
+
 ## Tried and not kept
 
 - Eight first streams to a far donor, and not 64. In one run each the last join took 6.2 s and not 6.8, but a [lone far join](swarm.md#measurements) is over a tenth slower.

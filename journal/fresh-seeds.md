@@ -16,7 +16,7 @@ Three failures were the simulator's own false alarms. Each cause has its entry i
 - [Juniors step while two seniors are silent](bugs/juniors-step-without-two-seniors.md): 1200020239. That entry says how the run now ends, and what the judge excuses.
 - [A verdict stops a restarted namesake](bugs/verdict-stops-a-restarted-namesake.md): 1200500363, since fixed.
 - [The first joiner from outside a NAT is ranked late](bugs/first-outsider-waits-for-the-marks.md): 1200057781 and 1200060665, since fixed.
-- A joiner whose `apply` is not separable is ranked late: 1200003138.
+- [A joiner whose `apply` is not separable is ranked late](bugs/inseparable-apply-pulls-three-times.md): 1200003138, which now passes.
 
 ## What the judge still excuses
 

@@ -54,4 +54,4 @@ No timeout was shortened for these faults. The overlap of 25 steps hides them, a
 - Healthy members 200 ms away rested after their first three sums, probably because of slow start. A member's first sums are no longer timed, and any link may take three round trips.
 - The test of the links first trusted the learner's lateness, which starts again whenever heartbeats are queued. It now asks for a fresh heartbeat that shows it to be level.
 
-**Not built.** A slow member's offer does not travel in the background, so it counts only in the sums that wait for it. In a group of three it keeps its vote, and if it cannot receive the updates it still pulls again and again.
+**Not built.** A slow member's offer does not travel in the background, so it counts only in the sums that wait for it. In a group of three it keeps its vote, and if it cannot receive the updates it still [pulls again and again](bugs/slow-third-member-pulls-in-a-loop.md).

@@ -8,18 +8,11 @@ and cost 4.6 to 4.9 s of training in all. At 8fad8a0 they took 4 s, and cost 1 s
 **Cause.** On one machine, mostly [a lack of cores](../crowd-costs.md). It is not known whether the donors' queues add to it:
 with slowed clocks, one step near a crowd's start still took 0.7 to 1.2 s.
 
-**Tried.** The scenario at a twentieth of its sizes and rates, and eight joiners on three donors.
-Only four cores that others shared were at hand, and the lab reported that the machine set the pace
-in every run that gave a report. Steps took up to 5 s and 1.5 s, which says nothing of the cause. It
-needs an idle machine of 32 cores, and a bisection from 8fad8a0.
+**Tried.** [Six changes](../crowd-costs.md#where-the-time-goes) that save CPU gained about a fifth together.
 
-The test's scenario (12 MB, three donors, steps of 0.4 s) was later played at df6785d, on four cores
-of a host with a load of 35 to 96. The longest gap between steps was 0.42 s with 2 joiners, 0.68 and
-0.72 s with 8, and 1.30 and 1.20 s with 25. So the test's eight joiners do not always show the stall.
-With 25, 28 workers shared those cores, so the gap could not be laid to the links. No fix was tried.
+**Now.** In three runs on 32 cores, `pile-up` has a p95 of 7.0 to 7.3 s, and training loses 3.8 to 5.0 s. The 25 of `lost-region` take 6.1 to 6.9 s, and cost 3.8 to 4.8 s.
+In one run 40 all joined, in 13.4 s, and cost 11.3 s. Earlier, on a busy host, none of 40 had joined when the run ended after 18 s.
+On 160 separate machines, 40 joiners behind one link cost no training.
 
 **Test.**
-`tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`, which a
-busy machine fails too.
-
-**Now.** On 32 cores at 1227f051, `pile-up` has a p95 of 6.2 and 6.5 s, and training loses 3.5 and 4.1 s. On 160 separate machines, 40 joiners behind one link cost no training.
+`tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`. Its eight joiners show the stall only on a busy machine.

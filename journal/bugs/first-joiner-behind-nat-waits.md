@@ -9,7 +9,8 @@ wait is all that tells a NAT from a juror that has just been cut off from its gr
 
 **Fixed for streaming.** Its joiner compares each part with the root in the log, and needs no juror's
 word. In the simulator the first outsider joins in 0.64 to 0.83 s and the second in 0.65 to 1.02 s,
-depending on where in a step they come.
+depending on where in a step they come. On real processes, with 30 MB over 40 ms and five busy cores, the first
+took 0.79, 0.69 and 0.79 s, and the second 0.75, 0.67 and 0.99 s. There the members could not dial each other either.
 
 **Open for every other state.** The log has no roots of its parts, and a large one has a whole
 root only at audited steps. Its first outsider still waits 4 s, and then joins with the right state.

@@ -39,7 +39,7 @@ def test_a_tuned_port_follows_a_new_gateway_after_its_follower_was_killed(host):
     assert host.route("192.0.2.1")["gateway"] == "10.1.0.3"
 
 
-@known("the donors' queues hold up the steps' messages", strict=False)
+@known("a crowd on one machine takes the cores that the steps need", strict=False)
 def test_a_crowd_on_the_same_donors_costs_the_group_under_a_second(tmp_path):
     members, joiners = ("w0", "w1", "w2"), [f"j{number}" for number in range(8)]
     crowd = scenario.Scenario(
