@@ -177,6 +177,15 @@ def test_a_second_roll_ends_as_soon_as_apply_has_spoiled_the_common_state():
     assert_needs_its_rule(story, Rolling, "_compare_common", lambda *_: iter(()))
 
 
+def test_a_long_first_roll_ends_early_too():
+    world = rolling_group(separable=False)
+    world.fault("region z", "has a narrow link")
+    world.network.uplinks["z"] = 0.05
+    joiner = world.join(Host("w3", "z"))
+    world.timeline.run(35)
+    assert joiner.pulls.setbacks.suspects_apply
+
+
 def test_pieces_whose_orders_reach_one_donor_late_come_at_another_step():
     orders_for_pieces_reach_one_donor_late()
 
