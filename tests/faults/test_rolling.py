@@ -22,7 +22,7 @@ from swarmfill.worker.life.auditing import Auditing
 assert Check.judge and Auditing.take_audit_result
 Check.judge = lambda self, ours: SimpleNamespace(wrong=set())
 # An audit that happens to fall within the admission would catch the wrong state as well.
-Auditing.take_audit_result = lambda self, audit result: iter(())
+Auditing.take_audit_result = lambda self, result: iter(())
 """
 
 
