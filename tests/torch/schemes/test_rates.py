@@ -27,6 +27,18 @@ def lockstep(monkeypatch):
     keep_in_lockstep(monkeypatch, 0)
 
 
+@pytest.fixture(params=["in lockstep", "free"])
+def slack(request, scheme):
+    """Runs a test at both timings, and gives a factor for its upper bounds.
+
+    If several parts run free, a step may miss its sync and count in a later one, beside fewer
+    offers. That alone takes a sound run to the bounds, or a few percent past them.
+    """
+    if request.param == "in lockstep":
+        request.getfixturevalue("lockstep")
+    return 1.5 if (request.param, scheme) == ("free", "4 parts") else 1.0
+
+
 def sgd(rate):
     return lambda params: torch.optim.SGD(params, rate)
 
@@ -107,7 +119,7 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 
 
 @each_scheme
-def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, lockstep, scheme):
+def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, slack, scheme):
     """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
     where timing decides which get those, the weights' move is measured from its end too."""
     models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
@@ -128,8 +140,8 @@ def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, l
         return worker.step
 
     steps, [(before, since)] = max(together(configs, replicas, loop)), start
-    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * (steps - since)
-    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
+    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * slack * (steps - since)
+    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * slack * steps
     assert held_back(caplog) == {"w2"}
 
 
@@ -389,7 +401,7 @@ def test_a_checkpoint_keeps_the_usual_sizes(configs, tmp_path, scheme):
 
 
 @each_scheme
-def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, lockstep, scheme):
+def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, slack, scheme):
     def rate(step):
         return 1e-5 if step % 6 < 4 else 1e-3
 
@@ -397,7 +409,7 @@ def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, lock
 
 
 @each_scheme
-def test_optimizers_of_one_name_may_need_very_different_rates(configs, lockstep, scheme):
+def test_optimizers_of_one_name_may_need_very_different_rates(configs, slack, scheme):
     adam, plain = (type("Own", (kind,), {}) for kind in (torch.optim.Adam, torch.optim.SGD))
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
-    assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3
+    assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3 * slack
