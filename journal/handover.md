@@ -23,6 +23,24 @@ An upgrade or a new setting meant stopping every lab by hand, pulling a checkpoi
 - **A restore keeps the count of syncs, and shifts the schedule.** Deriving a new count from the inner step would have moved that step by up to a stride.
 - **A new part has carried a batch only if every old part under it had.** Masks by ranges of parameters would be exact, but would burden every sync for a rare event. After a drain there are no such batches, unless a worker has just died.
 
+## Who may found
+
+A founder that hears nobody cannot tell late labs from labs that have replaced it and are now down. So either a lone founder waits, or two runs can start.
+
+| option | result |
+| --- | --- |
+| Remove `take-over`, and restore by hand. | The lost founder returns to the same silence. |
+| Let the founder's right expire. | It rests on clocks, and a long queue for machines would need a person. |
+| Rank the two runs, and end the lower when they meet. | They need not ever meet, and both confirm steps meanwhile. |
+| Count the majority in the new run's log. | Workers without a note would count too, and the second run would exist already. |
+| **Votes before the founding.** | A minority no longer starts by itself, as it did after 80 s. |
+
+The founder listens on its own port, and the others vote with the question that they were already asking, so NAT does not matter. A vote is in the worker's note before it is sent, and moves only to a later term.
+Of an even number of workers the first founder has no vote. There is then no tie, and a pair survives the loss of its founder.
+A vote lapses after 15 s unless it is repeated, so a founder that was cut off with some votes cannot add later ones to them. One that has its majority has founded, and a `take-over` in the moment before its voters join is an order to go back.
+
+`recover` could not share this, since it is for the case in which no majority is left. `take-over --force` is its counterpart.
+
 ## What failed
 
 The drain first counted as inner steps, so a run that stopped at step 133 went on at 233, and its schedule skipped a round. Each header now says where its trainer stopped.

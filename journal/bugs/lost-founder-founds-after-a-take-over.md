@@ -1,15 +1,15 @@
-# A lost founder that returns after a take-over can start a second run
+# A lost founder that returned after a take-over could start a second run
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by.** Reading the code, by a model.
 
-**How it shows.** A handover's founder is lost before it starts, and `swarmfill take-over` names another. If the first is then started with its folder while the new run is down or out of reach, it founds from the handover's step. Workers that restart may join it.
+**How it showed.** A handover's founder was lost before it started, and `swarmfill take-over` named another. If the first was then started with its folder while the new run was down or out of reach, it founded from the handover's step.
 
-**Cause.** It sees what every founder sees: a note that names it, and nobody who answers.
+**Cause.** It saw what every founder saw: a note that named it, and nobody who answered.
 
-**So far.** `take-over` rewrites its note if the two share a `handover_folder`. It also yields to a next run that has lost its majority, which it used to overlook. Otherwise the manual says to delete its folder.
+**Fix.** Every founder needs [the votes of a majority](../handover.md#who-may-found) of the old run's workers. A worker that has backed a later founder, or has entered the next run, never votes for the earlier one.
 
-**What would close it.** A founder would need promises from a majority of the old members, kept on their disks. Workers that wait for the next run do not listen yet, and a founder could then no longer start while most labs are late.
+**Cost.** While most workers are late, the next run waits. `take-over --force` starts it without them. Like `recover`, that rests on an operator's word that a majority is gone.
 
-**Tests.** `tests/cli/test_handover.py`, with an expected failure.
+**Tests.** In `tests/cli/test_handover.py`: `test_a_lost_founder_does_not_found_while_the_next_run_is_down` and `test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another`.

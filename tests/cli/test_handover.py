@@ -7,7 +7,7 @@ import re
 import shutil
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -40,6 +40,8 @@ def apply(update):
     state["weights"] += 1
 
 config = swarmfill.Config.load()
+if os.path.exists("prepares"):
+    swarmfill.prepare(config)
 if os.path.exists("found"):
     os.remove("found")
     worker = swarmfill.found(state, apply, config, size=3)
@@ -106,6 +108,7 @@ def hand_over(site, *options):
 def test_the_run_goes_on_under_the_next_release_and_no_state_crosses_a_link(run, next_release):
     step, founder = hand_over(run, "--founder=b", "--wait=600")
     (run.folder / founder / "spare").touch()  # As a standby that had been promoted starts again.
+    (run.folder / founder / "prepares").touch()
     run.python = next_release
     start(run, *NAMES)
     expected = [(99, step, "founder" if name == founder else 0) for name in NAMES]
@@ -115,11 +118,11 @@ def test_the_run_goes_on_under_the_next_release_and_no_state_crosses_a_link(run,
 
 def test_a_late_lab_joins_as_usual_and_the_founder_founds_only_once(run):
     step, founder = hand_over(run, "--wait=0")
-    start(run, founder)
-    run.logged(founder, "trains with 1")
-    late = sorted({*NAMES} - {founder})
-    start(run, *late)
-    assert all(entered(run, name)[1] > step for name in late)
+    early, late = sorted({*NAMES} - {founder})
+    start(run, founder, early)
+    run.logged(founder, "trains with 2")
+    start(run, late)
+    assert entered(run, late)[1] > step
     run.kill(*NAMES)
     start(run, founder, founder_wait_s="0")
     run.logged(founder, "Cannot join")
@@ -146,6 +149,26 @@ def test_another_worker_takes_over_from_a_lost_founder_and_goes_back(run, next_r
     note.write_text(json.dumps(json.loads(note.read_text()) | {"pending": True}))
     start(run, founder)
     run.logged(founder, "trains with 3")
+
+
+def test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another(run):
+    """Not even if that worker was killed before it could note that it had joined."""
+    _, lost = hand_over(run, "--wait=1")
+    heir, other = sorted({*NAMES} - {lost})
+    settings = run.folder / heir / "worker.toml"
+    settings.write_text('credentials = "."\nhandover_folder = "kept"')
+    assert CliRunner().invoke(main, ["take-over", f"--config={settings}", "-y"]).exit_code == 0
+    start(run, heir)
+    terms = {"listen": run.addresses[other], "handover_folder": "kept"}
+    run.launch(other, neighbors=run.addresses[heir], **terms)
+    run.logged(other, "trains with 2")
+    run.kill(heir, other)
+    note = run.folder / other / f"kept/worker-{other}/handover.json"
+    note.write_text(json.dumps(json.loads(note.read_text()) | {"pending": True}))
+    start(run, other)
+    run.logged(other, "Going on from the handover")
+    start(run, lost, founder_wait_s="2")
+    assert run.logged(lost, "entered:|1 more of the old run's workers")[0] != "entered:"
 
 
 def start_voters(site):
@@ -265,8 +288,17 @@ def test_no_worker_joins_a_run_that_has_not_gone_on_from_the_handover(tmp_path, 
 
 def test_a_script_that_calls_found_never_begins_the_run_all_over_again(tmp_path):
     pair = Pair(tmp_path)
-    with swarmfill.found(pair.state(), id, pair.founder) as worker:
-        assert worker.step == pair.step
+    founder, other = (
+        dataclasses.replace(x, founder_wait_s=600) for x in (pair.founder, pair.other)
+    )
+    with ThreadPoolExecutor() as pool:
+        joining = pool.submit(swarmfill.join, pair.state(), id, other)
+        with swarmfill.found(pair.state(), id, founder) as worker:
+            assert worker.step == pair.step
+            while not joining.done():
+                worker.poll()
+                wait([joining], 0.05)
+            joining.result().close()
     with pytest.raises(swarmfill.JoinRefused):
         swarmfill.found(pair.state(), id, pair.founder).close()
 
@@ -289,14 +321,19 @@ def take_over(pair, shares_folder):
     return lost
 
 
-UNTOLD = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/lost-founder-founds-after-a-take-over.md",
-)
+def test_a_founder_goes_on_without_a_majority_only_if_it_is_forced(tmp_path):
+    own = (pair := Pair(tmp_path)).founder
+    env = {"SWARMFILL_CREDENTIALS": own.credentials, "SWARMFILL_HANDOVER_FOLDER": tmp_path / "kept"}
+    runner = CliRunner(env={name: str(value) for name, value in env.items()})
+    assert runner.invoke(main, ["take-over", "-y"]).exit_code == 0
+    with pytest.raises(swarmfill.JoinRefused, match="take-over --force"):
+        swarmfill.join(pair.state(), id, own).close()
+    assert runner.invoke(main, ["take-over", "-y", "--force"]).exit_code == 0
+    with swarmfill.join(pair.state(), id, own) as worker:
+        assert worker.step == pair.step
 
 
-@pytest.mark.parametrize("shares_folder", [True, pytest.param(False, marks=UNTOLD)])
+@pytest.mark.parametrize("shares_folder", [True, False])
 def test_a_lost_founder_does_not_found_while_the_next_run_is_down(tmp_path, shares_folder):
     lost = take_over(pair := Pair(tmp_path), shares_folder)
     with swarmfill.join(pair.state(), id, pair.other) as heir:

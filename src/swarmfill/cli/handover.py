@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import Mapping, Sequence
 
 import click
@@ -134,12 +135,17 @@ async def _await_end(
     type=click.Path(dir_okay=False),
     help="This worker's settings file.  [env: SWARMFILL_CONFIG]",
 )
-@click.option("-y", "--yes", is_flag=True, help="Do not ask: no other worker will found the run.")
-def take_over(path: str | None, yes: bool) -> None:
+@click.option(
+    "--force",
+    is_flag=True,
+    help="Found without a majority: the others are gone for good, or you are going back.",
+)
+@click.option("-y", "--yes", is_flag=True, help="Do not ask first.")
+def take_over(path: str | None, force: bool, yes: bool) -> None:
     """Make this machine's worker found the run after a handover, when it next starts.
 
-    Use it if the named founder is lost, or to go back to the handover's step. Make sure that the
-    other founder is gone: if it is only cut off, there will be two runs.
+    Use it if the named founder is lost. Like any founder, this one waits for a majority of the old
+    run's workers. With --force it does not, and if they are only cut off there will be two runs.
     """
     config = Config.load(path)
     credentials = Credentials.load(config.credentials)
@@ -154,9 +160,12 @@ def take_over(path: str | None, yes: bool) -> None:
         raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
     if not yes:
         click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
+    # The clock only helps the later of two commands to win. Any order of terms is safe.
+    term = max(note.term + 1, int(time.time() * 1000))
     for other, theirs in notes_of(config, note.run).items():
-        if theirs.pending and other == folder_of(config, theirs.founder):
-            write_note(other, replace(theirs, founder=name))
-    write_note(folder, replace(note, founder=name, pending=True))
-    click.echo(f"Start {name} again, and it founds the run from step {note.step}.")
+        if theirs.pending and other == folder_of(config, theirs.founder) and theirs.term < term:
+            write_note(other, replace(theirs, founder=name, term=term, forced=False))
+    write_note(folder, replace(note, founder=name, pending=True, term=term, forced=force))
+    when = "" if force else ", once most workers wait for it"
+    click.echo(f"Start {name} again, and it founds the run from step {note.step}{when}.")
     click.echo(f"Unless it is one of {', '.join(note.addresses)}, add it to the others' neighbors.")

@@ -9,7 +9,7 @@ import logging
 import os
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from urllib.parse import quote
 
@@ -45,6 +45,20 @@ class Note(msgspec.Struct, frozen=True):
     """It has yet to enter the next run."""
     length: int | None = None
     prefer: dict[str, str] = {}
+    votes: bool = True
+    """Its promise counts. Of an even number, the first founder's does not, so no vote is tied."""
+    term: int = 0
+    """Each `take-over` raises it."""
+    forced: bool = False
+    """An operator has told this worker to found without a majority."""
+
+    @property
+    def candidate(self) -> wire.Candidate:
+        return wire.Candidate(self.run, self.founder, self.term)
+
+    def is_continued_by(self, run: str, step: int) -> bool:
+        """Related runs share the second half of their ids."""
+        return run != self.run and run[16:] == self.run[16:] and step >= self.step
 
 
 def folder_of(config: Config, name: str) -> Path | None:
@@ -114,22 +128,31 @@ def _warn_of_stranger(name: str, run: str, step: int) -> None:
 
 
 async def successors(
-    addresses: Sequence[str], credentials: Credentials, note: Note, live: bool
+    addresses: Sequence[str],
+    credentials: Credentials,
+    note: Note,
+    live: bool,
+    on_candidate: Callable[[wire.Candidate], None] | None = None,
 ) -> list[str]:
     """Some members of a run that has gone on from the note's, as soon as any answers.
 
     A joiner needs a `live` one. A founder must also yield to one that has lost its majority.
+    With `on_candidate`, the question carries this worker's vote.
     """
+    votes = on_candidate and note.pending and note.votes
+    question = wire.AskEmpty(note.candidate if votes else None)
 
     async def ask(address: str) -> list[str]:
-        question = wire.AskStatus()
-        answers, _ = await wire.ask_all([address], credentials, question, wire.Status, _PATIENCE_S)
-        for group in (each.group for each in answers.values()):
+        answers, _ = await wire.ask_all([address], credentials, question, wire.Message, _PATIENCE_S)
+        answer = answers.get(address)
+        if on_candidate and isinstance(answer, wire.Candidate) and answer.run == note.run:
+            on_candidate(answer)
+        if isinstance(answer, wire.Status):
+            group = answer.group
             can_be_joined = group.member and group.stall_cause not in STOPPED_FOR_GOOD
             if group.run in ("", note.run) or (live and not can_be_joined):
-                continue
-            # Related runs share the second half of their ids.
-            if group.run[16:] != note.run[16:] or group.first_step < note.step:
+                return []
+            if not note.is_continued_by(group.run, group.first_step):
                 _warn_of_stranger(group.name, group.run, group.first_step)
             else:
                 others = {each.address for each in group.members if not each.undialable}

@@ -48,8 +48,19 @@ class Reports(Message, frozen=True):
     deposited: tuple[Report, ...] = ()
 
 
+class Candidate(Message, frozen=True):
+    """This worker waits for the votes to found the next run, after a handover has ended `run`."""
+
+    run: Text
+    name: Text
+    term: Count
+
+
 class AskEmpty(Message, frozen=True):
-    """A machine that waits for a run answers `Empty`, and a worker answers `Status`."""
+    """A machine that waits for a run answers `Empty` or `Candidate`, and a worker `Status`."""
+
+    backs: Candidate | None = None
+    """The asker's vote."""
 
 
 class Saved(msgspec.Struct, frozen=True):
@@ -175,7 +186,7 @@ class Refused(Message, frozen=True):
 Request = AskStatus | AskEmpty | AskReports | Reserve | Recover | Move | HandOver | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    Status | Empty | Reports | Ended | Shared | Refused
+    Status | Empty | Candidate | Reports | Ended | Shared | Refused
 )
 Answer = TypeVar("Answer", bound=Message)
 

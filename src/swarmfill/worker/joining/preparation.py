@@ -80,6 +80,13 @@ def take(config: Config, credentials: Credentials) -> tuple[Launcher, Dialer | N
     return sidecar, dialer
 
 
+def discard(config: Config) -> None:
+    """Frees this worker's port, if a prepared sidecar holds it."""
+    for each in list(_waiting):
+        if each._key == _key(config):
+            each.close()
+
+
 def _dial_at_once(config: Config, credentials: Credentials) -> Dialer:
     """The first round trip then passes while the worker does the rest of its start."""
     dialer = dialer_for(config, credentials)

@@ -11,26 +11,31 @@ import contextlib
 import dataclasses
 import logging
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, NamedTuple, Self, cast
+from typing import Any, NamedTuple, Self, TypeVar, cast
 
 from msgspec.structs import replace
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError
+from swarmfill.errors import ConfigError, LayoutMismatch, SwarmfillError
 from swarmfill.group.events import Standing
+from swarmfill.net import listener
 from swarmfill.net.credentials import Credentials
+from swarmfill.ops.election import Election
 from swarmfill.ops.handover import Note, folder_of, read_note, successors, write_note
+from swarmfill.worker.joining import preparation
 from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
+from swarmfill.worker.sidecar import port
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 _SAVE_AGAIN_S = 5.0
-_LOOK_S, _SAY_S = 0.2, 30.0
 _NOT_SAVED = (
     "The run has ended for a handover, and this worker cannot save its state: %s. It tries again "
     "until it can. Meanwhile `swarmfill pull` can take its copy."
@@ -60,6 +65,7 @@ def save(
         standing.rank is not None,
         length=standing.length,
         prefer=dict(handover.prefer),
+        votes=standing.rank is not None and (handover.size % 2 == 1 or name != terms[0]),
     )
     while True:
         try:
@@ -112,23 +118,23 @@ def resume(config: Config, ways: Ways) -> Any:
     _resuming[folder] = note
     try:
         addresses = [*dict.fromkeys((*note.addresses, *config.neighbors))]
-        # An operator may have taken this founder for lost, and named another.
+        election = Election(folder, note, addresses, credentials)
         if (
             ways.found
             and note.founder == credentials.name
-            and not _ask(addresses, credentials, note, live=False)
+            and not _run(successors(addresses, credentials, note, live=False))
+            and (entered := _found(config, folder, note, ways, election))
         ):
-            entered = _found(config, folder, note, ways)
             return _Promoted(entered) if ways.standby else entered
         reuses = (
             restore_if_possible(folder / note.file, lambda path: ways.restore(path, note))
             or config.reuse_state
         )
-        members = _await_run(addresses, credentials, note, config.founder_wait_s)
+        members = _run(election.await_run(config.founder_wait_s))
         config = dataclasses.replace(config, neighbors=members, reuse_state=reuses)
         entered = (ways.standby if ways.standby and not note.trained else ways.join)(config)
         with contextlib.suppress(OSError):  # Its next start then restores an old step in vain.
-            write_note(folder, replace(note, pending=False))
+            write_note(folder, replace(election.note, pending=False))
         return _Promoted(entered) if ways.standby and note.trained else entered
     finally:
         del _resuming[folder]
@@ -140,10 +146,20 @@ def founding_wait_s(config: Config, name: str) -> float | None:
     return _resuming[folder].wait_s if folder in _resuming else None
 
 
-def _found(config: Config, folder: Path, note: Note, ways: Ways) -> Any:
-    """The note is used up first, so that no restart of this worker can start a second history."""
+def _found(config: Config, folder: Path, note: Note, ways: Ways, election: Election) -> Any:
+    """None if another founder has replaced this one.
+
+    The note is used up first, so that no restart of this worker can start a second history.
+    """
     assert ways.found
     ways.restore(folder / note.file, note)
+    if election.votes_missing:
+        preparation.discard(config)
+        with contextlib.closing(port.reserve(config.listen)) as sock:
+            credentials = Credentials.load(config.credentials)
+            listening = listener.Listener(listener.listen(sock, config.listen), credentials)
+            if not _run(election.stand(listening, config.founder_wait_s)):
+                return None
     write_note(folder, replace(note, pending=False))
     try:
         return ways.found(config, note)
@@ -161,28 +177,22 @@ def restore_if_possible(path: Path, restore: Callable[[Path], object]) -> bool:
     return True
 
 
-def _await_run(
-    addresses: Sequence[str], credentials: Credentials, note: Note, wait_s: float
-) -> list[str]:
-    """Members of the old run may still answer, and a join must not reach those."""
-    began = said_at = time.monotonic()
-    while not (members := _ask(addresses, credentials, note, live=True)):
-        missing = (
-            f"{note.founder or 'the founder'} has no live run after the handover, or is of "
-            "another release. If it is lost, name another founder with `swarmfill take-over`"
-        )
-        if (now := time.monotonic()) - began >= wait_s:
-            raise NoRunFound(missing)
-        if now - said_at > _SAY_S:
-            said_at = now
-            log.warning("Still waiting: %s.", missing)
-        time.sleep(_LOOK_S)
-    return members
+def _run(coroutine: Coroutine[Any, Any, T]) -> T:
+    """The caller's own thread may be running an event loop. Ctrl-C there cancels the coroutine."""
+    interrupted: Future[None] = Future()
 
+    async def main() -> T:
+        task = asyncio.create_task(coroutine)
+        asyncio.wrap_future(interrupted).add_done_callback(lambda _: task.cancel())
+        return await task
 
-def _ask(addresses: Sequence[str], credentials: Credentials, note: Note, live: bool) -> list[str]:
-    with ThreadPoolExecutor(1) as thread:  # The caller's own may be running an event loop.
-        return thread.submit(asyncio.run, successors(addresses, credentials, note, live)).result()
+    with ThreadPoolExecutor(1) as thread:
+        outcome = thread.submit(asyncio.run, main())
+        try:
+            return outcome.result()
+        finally:
+            if not outcome.done():
+                interrupted.set_result(None)
 
 
 class _Promoted:
