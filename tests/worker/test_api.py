@@ -159,6 +159,21 @@ def test_an_interrupted_join_says_that_the_state_is_partly_loaded(group):
         swarmfill.join(Trainer(9).state, print, group.config("new"), on_progress=interrupt)
 
 
+def test_no_run_is_founded_from_what_a_failed_join_has_left(group):
+    group.start()
+
+    def interrupt(progress):
+        raise KeyboardInterrupt
+
+    trainer, config = Trainer(9), group.config("new")
+    with pytest.raises(KeyboardInterrupt, match="partly loaded"):
+        swarmfill.join(trainer.state, trainer.apply, config, on_progress=interrupt)
+    with pytest.raises(swarmfill.ConfigError, match="partly loaded"):
+        swarmfill.found(trainer.state, trainer.apply, config).close()
+    swarmfill.join(trainer.state, trainer.apply, config).close()
+    swarmfill.found(trainer.state, trainer.apply, config).close()
+
+
 def test_a_standby_offers_its_copy_after_the_run_until_it_is_stopped(group, tmp_path, caplog):
     group.start()
     trainer = Trainer()

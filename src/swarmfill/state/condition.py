@@ -1,4 +1,4 @@
-"""What this process knows of a state's memory: it has been in a run, or it is partly restored.
+"""What this process knows of a state's memory: it has been in a run, or it is partly loaded.
 
 A program may wrap the same arrays or model anew, so the marks are on those objects.
 """
@@ -35,6 +35,12 @@ def note_mixed(state: object) -> None:
     _mark(_mixed, _owners(state))
 
 
+def note_failed_join(state: object) -> None:
+    """An adapter's model is not marked, since the program may load its weights and wrap it anew."""
+    owners = _owners(state)
+    _mark(_mixed, [each for each in owners if each is state] or owners)
+
+
 def note_whole(state: object) -> None:
     for each in _owners(state) if _mixed else ():
         _mixed.pop(id(each), None)
@@ -43,8 +49,8 @@ def note_whole(state: object) -> None:
 def require_whole(state: object) -> None:
     if _mixed and any(id(each) in _mixed for each in _owners(state)):
         raise ConfigError(
-            "Cannot found a run: a restore that failed has left the state partly loaded. Restore "
-            "it again, or build it anew."
+            "Cannot found a run: a restore or a join that failed has left the state partly loaded. "
+            "Restore it, join again, or build it anew."
         )
 
 

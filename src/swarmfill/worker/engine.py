@@ -222,6 +222,9 @@ class Engine:
                 error.state_changed |= self._torn
             elif self._torn:
                 error.add_note("The state is partly loaded or updated: do not train on it.")
+            is_mixed = getattr(error, "state_changed", self._torn)
+            if is_mixed and self.life.is_joining and not self.closed:
+                condition.note_failed_join(self._state)
             self.close()
             raise
 
