@@ -23,4 +23,6 @@ So the chosen one raises a claim and asks again. It restores only if the same ra
 
 The scheduler's word needed no second mechanism. Under Slurm it only decides the list, which is the job's nodes and any earlier node that Slurm cannot reach.
 
+The list is a declaration. Lists that differ, or that lack their own machine, are refused. A machine that nobody lists cannot be found, since a checkpoint records no addresses.
+
 Everybody asks everybody, so a round's period grows with the list: 8.5 s for 160 machines, which is about 19 handshakes a second at each. That size has not been run.

@@ -12,8 +12,10 @@ import msgspec
 import pytest
 
 import swarmfill
+from swarmfill.checkpoint import ancestry
 from swarmfill.ops import handover, restart
 from swarmfill.ops.wire import Empty, Saved
+from swarmfill.worker import restarting
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
@@ -38,7 +40,9 @@ def other(**changes):
         (other(neighbors="another"), None, "other neighbors"),
         (other(saved=None), 1, "a is to restore"),
         (other(saved=Saved(b"run", 11, 0)), 0, "b is to restore"),
-        (other(saved=Saved(b"former", 99, 50)), 1, "a is to restore"),
+        (other(saved=Saved(b"former", 9, 50)), 1, "a is to restore"),
+        (other(saved=Saved(b"former", 99, 50)), None, "b has step 99"),
+        (other(saved=Saved(b"fast clock", 3, 500)), None, "a has step 10"),
         (other(can_found=False), 1, "a is to restore"),
         (other(saved=Saved(b"run", 11, 0), can_found=False), None, "Copy it"),
     ],
@@ -148,6 +152,41 @@ def test_a_run_that_is_lost_just_after_a_handover_does_not_go_back_before_it(run
     with run.found("a") as worker:  # An operator has gone back on purpose.
         worker.save(run.file)
     assert swarmfill.should_restore(alone, run.file)
+
+
+@pytest.mark.parametrize("holder", ["a", "b"])
+def test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run(run, tmp_path, holder):
+    """`a` was down from the handover until the next run was lost."""
+
+    def wait(name):
+        config = run.config(name, *addresses.values())
+        config = dataclasses.replace(config, listen=addresses[name], handover_folder=tmp_path)
+        while not restored.is_set():  # As a job does whose `join` has found no run.
+            if swarmfill.should_restore(config, tmp_path / f"{name}.safetensors"):
+                restorers.append(config)
+                restored.set()
+
+    with run.found("a") as worker:
+        old = worker._engine.life.run
+    ancestry.note_held(old, 20)
+    with swarmfill.found({}, id, run.config("b"), step=20) as worker:
+        worker.save(tmp_path / f"{holder}.safetensors")
+    (folder := tmp_path / "worker-a").mkdir()
+    handover.write_note(folder, handover.Note("copy", old.hex(), 9, "b", (), 2, 1, "mean", True))
+    addresses, restored, restorers = {n: free_address() for n in "ab"}, threading.Event(), []
+    threads = [threading.Thread(target=wait, args=name, daemon=True) for name in "ab"]
+    for each in threads:
+        each.start()
+    eventually(restored.is_set)
+    with swarmfill.found({}, id, restorers[0], step=20):
+        eventually(lambda: not any(each.is_alive() for each in threads))
+    assert [each.listen for each in restorers] == [addresses[holder]]
+
+
+def test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover(monkeypatch):
+    files = {"saved": Saved(b"formerlyfamily", 5, 900), "copy": Saved(b"recentlyfamily", 9, 1)}
+    monkeypatch.setattr(restarting, "_saved", files.get)
+    assert restarting._holdings("saved", "copy") == (files["copy"], "copy")
 
 
 async def story(seed):

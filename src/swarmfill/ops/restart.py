@@ -72,10 +72,23 @@ def decide(answers: Answers, own: Empty) -> Decision:
     if not saved:
         return Decision(None, "nobody has a checkpoint, so the run has to be founded")
     latest = newest(saved)
+    for each in empty.values():
+        if each.saved and each.saved.step > latest[0].step:  # A clock is wrong, or a run went back.
+            return Decision(
+                None,
+                f"{each.name} has step {each.saved.step}, but step {latest[0].step} of another run "
+                "has a later time. Move away the checkpoint that you give up",
+            )
     best = max(empty.values(), key=lambda each: (each.saved in latest, each.can_found, each.life))
     if not best.can_found:
         return Decision(None, f"only {best.name} has the newest checkpoint. Copy it to a worker")
     return Decision(best.life, f"{best.name} is to restore the run")
+
+
+async def saved_by(addresses: Sequence[str], credentials: Credentials) -> list[Saved]:
+    """The checkpoints of the machines that wait for a run."""
+    answers, _ = await wire.ask_all(addresses, credentials, wire.AskEmpty(), Empty, _PATIENCE_S)
+    return [each.saved for each in answers.values() if each.saved]
 
 
 class Waiter:

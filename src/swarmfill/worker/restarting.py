@@ -7,14 +7,16 @@ import contextlib
 import os
 from pathlib import Path
 
-from swarmfill.checkpoint import file_format
+from msgspec.structs import replace
+
+from swarmfill.checkpoint import ancestry, file_format
 from swarmfill.checkpoint.locations import Location, Url, locate
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net import listener
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import handover
-from swarmfill.ops.restart import Holdings, Waiter, newest
+from swarmfill.ops.restart import Holdings, Waiter, newest, saved_by
 from swarmfill.ops.wire import Saved
 from swarmfill.worker.sidecar import port
 
@@ -34,24 +36,41 @@ def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool
         raise ConfigError("List every worker and holder in `neighbors`, this one too.")
     credentials = Credentials.load(config.credentials)
     folder = handover.folder_of(config, credentials.name)
-    copy = None
+    place, copy = locate(checkpoint) if checkpoint else None, None
     if folder and (note := handover.read_note(folder)):
         if note.pending:
-            return False  # It holds a copy on its disk, and `join` goes on from that.
+            if note.forced or not _is_outdated(note, place, config, credentials):
+                return False  # It holds a copy on its disk, and `join` goes on from that.
+            handover.write_note(folder, replace(note, pending=False))
         copy = folder / note.file
-    place = locate(checkpoint) if checkpoint else None
     waiter = Waiter(config, credentials, lambda: _holdings(place, copy), can_found)
     with contextlib.closing(port.reserve(config.listen)) as sock:
         listening = listener.Listener(listener.listen(sock, config.listen), credentials)
         return asyncio.run(waiter.run(listening))
 
 
+def _is_outdated(
+    note: handover.Note, place: Location | None, config: Config, credentials: Credentials
+) -> bool:
+    """The next run has gone on without this machine, and has saved a later step."""
+    files = asyncio.run(saved_by(config.neighbors, credentials))
+    with contextlib.suppress(SwarmfillError):
+        files += filter(None, [_saved(place) if place else None])
+    return any(x.step > note.step and note.is_continued_by(x.run.hex(), x.step) for x in files)
+
+
 def _holdings(place: Location | None, copy: Path | None) -> Holdings:
     """`copy` is the last handover's, which is the newest until the next run has saved."""
     saved, handed = (_saved(each) if each else None for each in (place, copy))
-    if handed and not (saved and saved in newest([saved, handed])):
+    if handed and not (saved and _follows(saved, handed)):
         return Holdings(handed, copy)
     return Holdings(saved)
+
+
+def _follows(saved: Saved, handed: Saved) -> bool:
+    """Within a family of runs, no clock makes an earlier step the newer one."""
+    is_behind = saved.step < handed.step and ancestry.are_related(saved.run, handed.run)
+    return not is_behind and saved in newest([saved, handed])
 
 
 def _saved(place: Location) -> Saved | None:

@@ -1,0 +1,13 @@
+# A fast clock made an unattended restart go back to an older run
+
+Subject: Operators. Rank 2. Fixed.
+
+**Found by.** Reading the code, by a model.
+
+**Cause.** Of several runs' checkpoints, `should_restore` took the run with the latest time, which each writer takes from its own clock.
+
+**Fix.** It restores only if that run also has the furthest step. Otherwise every machine waits and names both steps, and a person moves one checkpoint away. So no clock can make it give up a later step.
+
+**What remains.** Whoever goes back on purpose must move the later checkpoints away. If one stays, and its writer's clock was ahead of all the new run's saves, it is restored.
+
+**Tests.** In `tests/ops/test_restart.py`: `test_the_decision` and `test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover`.
