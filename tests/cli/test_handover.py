@@ -348,6 +348,8 @@ def test_a_lost_founder_yields_to_a_next_run_that_has_lost_its_majority(tmp_path
         return replace(status, group=replace(status.group, stall_cause="majority"))
 
     lost = take_over(pair := Pair(tmp_path), shares_folder=False)
+    for note in Path(lost.handover_folder).glob("*/handover.json"):  # So it needs no votes.
+        note.write_text(json.dumps(json.loads(note.read_text()) | {"forced": True}))
     with swarmfill.join(pair.state(), id, pair.other):
         monkeypatch.setattr(wire, "ask", stopped)
         with pytest.raises(swarmfill.JoinRefused):
