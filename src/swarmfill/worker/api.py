@@ -31,7 +31,7 @@ from swarmfill.transfer import Progress
 from swarmfill.updates import gradients
 from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.engine import Engine, Paused
-from swarmfill.worker.joining.preparation import Preparation
+from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.saving import handover
 from swarmfill.worker.sidecar import pipe
@@ -337,6 +337,7 @@ def _resuming(enter: Enter) -> Enter:
             found_next,
             lambda config: join(state, apply, config, **joining),
             founds_at=options.get("step", 0) if founds else None,
+            listen=own_port,
         )
         if enter.__name__ == "standby":
             ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))

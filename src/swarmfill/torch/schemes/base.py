@@ -19,6 +19,7 @@ from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
 from swarmfill.updates.gradients import require_room
 from swarmfill.worker import api
+from swarmfill.worker.joining.preparation import own_port
 from swarmfill.worker.saving import handover
 
 T = TypeVar("T")
@@ -78,6 +79,7 @@ class Scheme(Training):
             functools.partial(self._join, on_progress=on_progress),
             functools.partial(self._standby, on_progress=on_progress) if stands_by else None,
             founds_at,
+            own_port,
         )
         return lambda: handover.resume(config, ways) or enter()
 

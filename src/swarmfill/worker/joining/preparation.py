@@ -5,16 +5,18 @@ from __future__ import annotations
 import contextlib
 import sys
 import threading
+from collections.abc import Iterator
 from typing import Self
 
 from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import address as addresses
-from swarmfill.net import forks, tuning
+from swarmfill.net import forks, listener, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.premapping import Reserve
 from swarmfill.transfer.fetch.dialer import Dialer
+from swarmfill.worker.sidecar import port
 from swarmfill.worker.sidecar.launcher import Launcher
 
 _PULL_BYTES = 48 << 20
@@ -80,11 +82,15 @@ def take(config: Config, credentials: Credentials) -> tuple[Launcher, Dialer | N
     return sidecar, dialer
 
 
-def discard(config: Config) -> None:
-    """Frees this worker's port, if a prepared sidecar holds it."""
+@contextlib.contextmanager
+def own_port(config: Config) -> Iterator[listener.Listener]:
+    """This worker's port, before it has a sidecar. One that was prepared has to give it up."""
     for each in list(_waiting):
         if each._key == _key(config):
             each.close()
+    credentials = Credentials.load(config.credentials)
+    with contextlib.closing(port.reserve(config.listen)) as sock:
+        yield listener.Listener(listener.listen(sock, config.listen), credentials)
 
 
 def _dial_at_once(config: Config, credentials: Credentials) -> Dialer:

@@ -22,14 +22,12 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, LayoutMismatch, SwarmfillError
 from swarmfill.group.events import Standing
-from swarmfill.net import listener
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.listener import Listener
 from swarmfill.ops.election import Election
 from swarmfill.ops.handover import Note, folder_of, read_note, successors, write_note
-from swarmfill.worker.joining import preparation
 from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
-from swarmfill.worker.sidecar import port
 
 log = logging.getLogger(__name__)
 
@@ -94,6 +92,8 @@ class Ways(NamedTuple):
     """Given only if the program has asked for a standby."""
     founds_at: int | None = None
     """The step, if the program has asked to found a run."""
+    listen: Callable[[Config], contextlib.AbstractContextManager[Listener]] | None = None
+    """Opens a founder's port for the votes."""
 
 
 def resume(config: Config, ways: Ways) -> Any:
@@ -151,13 +151,10 @@ def _found(config: Config, folder: Path, note: Note, ways: Ways, election: Elect
 
     The note is used up first, so that no restart of this worker can start a second history.
     """
-    assert ways.found
+    assert ways.found and ways.listen
     ways.restore(folder / note.file, note)
     if election.votes_missing:
-        preparation.discard(config)
-        with contextlib.closing(port.reserve(config.listen)) as sock:
-            credentials = Credentials.load(config.credentials)
-            listening = listener.Listener(listener.listen(sock, config.listen), credentials)
+        with ways.listen(config) as listening:
             if not _run(election.stand(listening, config.founder_wait_s)):
                 return None
     write_note(folder, replace(note, pending=False))
