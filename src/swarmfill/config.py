@@ -50,13 +50,16 @@ class Config:
     credentials: Path | str
     """The folder with `run.pem`, `worker.pem` and `worker.key`. It gives the worker its name."""
     listen: str = "0.0.0.0:7400"
-    """Port 0 picks a free one."""
+    """The address to listen on, as `host:port`. Port 0 picks a free one."""
     advertise: str | None = None
-    """The address that others dial. By default `listen`, or one of this host's for a wildcard."""
+    """The address that others dial.
+
+    The default is `listen`, or one of this host's addresses if `listen` is a wildcard.
+    """
     neighbors: tuple[str, ...] | list[str] = ()
     region: str = "default"
     discovery: bool = True
-    """Also take state from good members that `neighbors` does not list."""
+    """Also take the state from healthy members that `neighbors` does not list."""
     snapshot_budget_bytes: int | None = None
     """The most memory for snapshots. By default, twice the state."""
     shards: int | None = None
@@ -77,7 +80,7 @@ class Config:
     wanted_size: int | None = None
     """A standby promotes itself when the group has fewer members than this."""
     founder_wait_s: float = 600.0
-    """How long a join goes on trying neighbors of which none is in a run yet."""
+    """How long a join keeps trying while none of its neighbors is in a run yet."""
     metrics: str | int | None = None
     """Where to serve Prometheus metrics. A bare port is on loopback."""
     handover_folder: Path | str | None = None
@@ -169,7 +172,10 @@ def _from_environment() -> dict[str, Any]:
 
 
 def _kubernetes_prefixes() -> Iterator[str]:
-    """Every pod gets variables for each Service of its namespace, whatever that is named."""
+    """Yields the prefixes of the variables that Kubernetes sets for Services.
+
+    A Service may be named "swarmfill", and its variables must not be taken for settings.
+    """
     for variable in os.environ:
         if (service := variable.removesuffix("_SERVICE_HOST")) != variable:
             yield from (f"{service}_SERVICE_", f"{service}_PORT")
@@ -186,7 +192,7 @@ def _convert(name: str, value: object, label: str, strict: bool = True) -> Any:
 
 def _require_known(name: str, known: Collection[str], where: str) -> None:
     if name not in known:
-        import difflib  # Only on the way out.
+        import difflib  # Imported late, since only an error needs it.
 
         close = difflib.get_close_matches(name, known, 1)
         hint = f"Did you mean {close[0]}?" if close else f"The settings are {', '.join(known)}."

@@ -38,7 +38,7 @@ class LayoutMismatch(SwarmfillError):
     """The caller's tensors differ from the group's in name, shape or type."""
 
     state_changed = False
-    """An earlier try had loaded some of another layout."""
+    """True if an earlier attempt had already loaded part of a state with another layout."""
 
     def __init__(self, tensor: str, ours: str, theirs: str) -> None:
         super().__init__(tensor, ours, theirs)
@@ -53,7 +53,7 @@ class LayoutMismatch(SwarmfillError):
 
 
 class JoinRefused(SwarmfillError):
-    """No verified step could be had. With `state_changed`, the state is partly loaded."""
+    """The join could not get a verified state. If `state_changed`, the state is partly loaded."""
 
     def __init__(self, reason: str, state_changed: bool = False) -> None:
         super().__init__(reason, state_changed)
@@ -87,4 +87,7 @@ class WorkerClosed(SwarmfillError):
 
 
 class HandedOver(WorkerClosed):
-    """An operator has ended the run. Exit, and the program goes on when it is started again."""
+    """An operator has ended the run for a handover.
+
+    Let the program exit. It resumes the training when it is started again.
+    """

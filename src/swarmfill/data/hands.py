@@ -1,4 +1,4 @@
-"""Divides one step's batches among the workers whose leases are running short."""
+"""Divides one step's batches among the workers that are running out of batches."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""A sampler for workers that step alone: each gets a lease, and reports how far it has come.
+"""The sampler under DiLoCo: each worker gets a lease of batches, and reports its progress.
 
 `Lender` is the replicated side, and runs in `apply`. `Borrower` is one trainer's side.
 """

@@ -31,9 +31,9 @@ class Batch(list[int]):
     """A batch's indices."""
 
     epoch = 0
-    """The one that it belongs to, from 0."""
+    """The epoch that the batch belongs to, counted from 0."""
     seed = 0
-    """32 bits for its random augmentation, which are the same whoever gets it."""
+    """A 32-bit seed for the batch's random augmentation. It is the same on every worker."""
 
     def like(self, indices: Sequence[int]) -> Batch:
         """Other indices, with this epoch and seed."""
@@ -43,10 +43,11 @@ class Batch(list[int]):
 
 
 class Sampler:
-    """Put `state` in the replicated state, and call `advance` in `apply`.
+    """Assigns batches to workers, so that each sample is trained on once in each epoch.
 
-    A share is the `inner_steps` batches that one worker trains on for one step of the group. A
-    batch that was not used is handed out again.
+    Put `state` in the replicated state, and call `advance` in `apply`. A share is the `inner_steps`
+    batches that one worker trains on for one step of the group. A batch that was not used is handed
+    out again.
     """
 
     def __init__(
@@ -73,13 +74,13 @@ class Sampler:
         """Plain values only. A join loads it in place, settings included."""
         self.order = SampleOrder(self.state)
         self.lease: Lease | None = None
-        """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
+        """Under DiLoCo, the batches set aside for this worker. Its rank then plays no part."""
         self.reads = 0
         """How often the program has asked for its batch. It is not replicated."""
         self.in_hand = 0
-        """The place in that lease of the batch that the coming `commit` is for."""
+        """The position in `lease` of the batch that the next `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
-        """A thread, and the copy whose progress it is told, while another thread advances this."""
+        """A thread's id, and the snapshot that it sees while another thread advances this one."""
         restoring.register(self)
 
     def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
@@ -101,16 +102,18 @@ class Sampler:
     def put_back(
         inner_step: int = 0, *, faulty: bool = False, samples: Sequence[int] = ()
     ) -> bytes:
-        """A `note` for `commit`, which says that its gradient leaves this batch out.
+        """Returns a `note` for `commit`, which says that the gradient leaves this batch out.
 
-        `faulty` blames the batch, and `samples` only those of its indices. Notes can be joined.
+        `faulty` blames the whole batch, and `samples` blames only those indices. Notes can be
+        concatenated.
         """
         return batch_notes.encode_note(inner_step, faulty or len(samples) > 0, samples)
 
     def advance(self, update: Update, *, applied: bool = True) -> int:
-        """Call it once for each update, in `apply`, with `applied=False` if that skipped it.
+        """Records which batches an update used. Call it once for each update, in `apply`.
 
-        Gives the number of overflows that it now knows to have been a bad batch's doing.
+        Pass `applied=False` if `apply` skipped the update. Returns the number of overflows that are
+        now known to have been caused by a bad batch.
         """
         self._require_length(self.state)
         pool, size, count = self.open_pool(), update.size, self.state["inner_steps"]
@@ -123,14 +126,17 @@ class Sampler:
             settlement.tried(name, share, notes, failure, spans.total(share) > 1 or rank in used)
         for name, rank in update.absent.items():
             settlement.unheard(name, shares.pop(rank, ()))
-        for share in shares.values():  # Their gradients were left out for their workers' faults.
+        for share in shares.values():  # These were left out through no fault of the batches.
             pool.put(share)
         settlement.finish(update.absent)
         pool.commit()
         return settlement.overflows
 
     def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
-        """For prefetching: this batch and the next ones, if nobody comes, goes or misses a step."""
+        """Yields this batch and the next ones, for prefetching.
+
+        The forecast holds only while no worker joins, leaves or misses a step.
+        """
         inner_step = self._asked_for(inner_step)
         if self.lease:
             serials = itertools.count(inner_step)
@@ -152,7 +158,7 @@ class Sampler:
 
     @property
     def owed(self) -> int:
-        """How many samples were kept from the last worker, and wait until it has company."""
+        """How many samples are withheld from the last worker, until another worker joins."""
         return int(self._shown().state["owed"])
 
     @property
@@ -169,7 +175,7 @@ class Sampler:
         self.state.update(resuming.migrated(state_dict, self._settings["seed"]))
 
     def resumed(self, saved: Mapping[str, Any]) -> dict[str, Any]:
-        """For a restore: the state that goes on from `saved` under this sampler's settings."""
+        """Returns the state that continues from `saved` under this sampler's settings."""
         return resuming.resumed(saved, self._settings)
 
     def _asked_for(self, inner_step: int | None) -> int:
@@ -180,7 +186,7 @@ class Sampler:
         shown = self.shown
         return shown[1] if shown and shown[0] == threading.get_ident() else self
 
-    # Dealing. A `Lender` uses the first two.
+    # Assigning batches. A `Lender` also uses the first two methods.
 
     def open_pool(self) -> BatchPool:
         return BatchPool(self.state, self.order)
@@ -194,7 +200,7 @@ class Sampler:
         return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
     def faces_suspect(self) -> bool:
-        """Whether the only worker's coming batch has cost another worker."""
+        """Whether the only worker's next batch is one on which another worker was lost."""
         if self.lease:
             coming = list(filter(None, [self.lease.batch(self.in_hand)]))
         else:
@@ -226,7 +232,10 @@ class Sampler:
         return dealt + pool.take(wanted - spans.total(dealt))
 
     def _turn(self, rank: int, size: int) -> int:
-        """Which share is this rank's. The deal turns, or a slow rank would get its own for ever."""
+        """Returns the index of this rank's share.
+
+        The shares rotate, or a slow rank would be given its own returned batch for ever.
+        """
         return int((rank + self.state["steps"]) % size)
 
     def _play(self, rank: int, size: int, inner_step: int) -> Iterator[Batch]:
@@ -246,7 +255,7 @@ class Sampler:
         return indices
 
     def _name_replaced(self) -> None:
-        """A join has loaded the run's settings over this worker's."""
+        """Warns of each setting of this worker's that a join has replaced with the run's."""
         if (theirs := self.state["made_with"]) != self._named:
             self._named = dict(theirs)
             for name, own in self._settings.items():

@@ -1,4 +1,4 @@
-"""Time as this worker has lived it."""
+"""A clock that leaves out the time for which this worker was paused."""
 
 from __future__ import annotations
 

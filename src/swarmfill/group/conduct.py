@@ -1,4 +1,4 @@
-"""Whose gradients the records have left out, and so who must not be left alone with the run."""
+"""Tracks whose gradients were left out, since the run must not be left to those members alone."""
 
 from __future__ import annotations
 

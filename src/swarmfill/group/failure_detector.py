@@ -1,4 +1,4 @@
-"""Whom this worker hears, and what it has already told each of them."""
+"""Tracks which peers this worker hears from, and what it has already told each of them."""
 
 from __future__ import annotations
 

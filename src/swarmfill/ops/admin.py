@@ -1,4 +1,4 @@
-"""The sidecar's desk for operators: status, recovery, revocations and metrics."""
+"""The sidecar's service for operators: status, recovery, revocations and metrics."""
 
 from __future__ import annotations
 

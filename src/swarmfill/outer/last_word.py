@@ -1,7 +1,7 @@
-"""What the last member says as an exception ends it on a batch, for a standby that takes over.
+"""The note by which the last member tells standbys that an exception ended it on a batch.
 
-Any other's farewell is in the record that removes it. Nobody is left to remove the last, so it
-takes one more step, with no gradient, which the sampler reads as that departure.
+For any other member, that report is in the record that removes it. Nobody is left to remove the
+last, so it takes one more step, with no gradient, which the sampler reads as its departure.
 """
 
 from __future__ import annotations

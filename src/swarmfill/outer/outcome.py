@@ -1,4 +1,4 @@
-"""What one step of the group came to, under streaming DiLoCo."""
+"""The result of one step of the group, under streaming DiLoCo."""
 
 from __future__ import annotations
 

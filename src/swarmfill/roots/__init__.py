@@ -1,4 +1,4 @@
-"""Which bytes are right: a worker's check of itself, the logged roots, and the rule on them."""
+"""Decides which copy of a state is right, from its hashes, which are called roots."""
 
 from swarmfill.roots.claims import Claim, Lineage
 from swarmfill.roots.rule import Finding, weigh

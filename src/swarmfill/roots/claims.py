@@ -1,4 +1,4 @@
-"""What a worker says of its state at one step: its root, and how it came by it."""
+"""A worker's report of its state at one step: its root, and whether it computed or copied it."""
 
 from __future__ import annotations
 

@@ -29,9 +29,9 @@ class Description(msgspec.Struct, frozen=True, array_like=True):
 
     tensors: tuple[Tensor, ...]
     values: bytes
-    """The replicated plain values, encoded. Digested."""
+    """The replicated plain values, encoded. They are part of the state's hash."""
     seeded: bytes
-    """The seeded state, encoded. Copied from one donor and never digested."""
+    """The seeded state, encoded. It is copied from one donor, and is no part of the hash."""
 
     @property
     def nbytes(self) -> int:
@@ -80,10 +80,13 @@ class State(Protocol):
     """
 
     def capture(self) -> Capture:
-        """Called after every step, so it must be cheap: references, not copies."""
+        """Returns the current step. It runs after every step, so take references, not copies."""
 
     def load(self, description: Description) -> Load:
-        """Checks and allocates. Raises `LayoutMismatch` before anything has changed."""
+        """Begins a load: checks the layout, and allocates what is missing.
+
+        Raises `LayoutMismatch` before anything has changed.
+        """
 
 
 def require_same(ours: Sequence[Tensor], theirs: Sequence[Tensor], in_order: bool = True) -> None:

@@ -17,13 +17,16 @@ Touches = Callable[[Any], Iterable[str] | str | None]
 
 
 class Parts:
-    """An array that no part claims is common, and so is every plain value."""
+    """Maps a state's arrays to its parts.
+
+    Plain values, and arrays that no part lists, form the common state.
+    """
 
     def __init__(self, declared: Declaration, apart: Iterable[str] = ()) -> None:
         if not isinstance(declared, Mapping):
             raise ConfigError("`parts` maps each part's name to the paths of its arrays.")
         self.names, self.apart = tuple(declared), frozenset(apart)
-        """Those that are `apart` share a part group only with each other."""
+        """The parts in `apart` share a part group only with each other."""
         self._owners: dict[str, str] = {}
         for name, paths in declared.items():
             for path in [paths] if isinstance(paths, str) else paths:
@@ -33,7 +36,7 @@ class Parts:
                     raise ConfigError(f"{path!r} is in two parts, {owner!r} and {name!r}.")
 
     def encode(self) -> bytes:
-        """For a worker that takes its parts from the group. `decode` is the inverse."""
+        """Serializes the parts, for a worker that takes them from the group."""
         declared: dict[str, list[str]] = {name: [] for name in self.names}
         for path, name in self._owners.items():
             declared[name].append(path)

@@ -34,11 +34,11 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 NO_WEIGHT = 1e-20
-"""For a worker that has no data. The group takes no weight of 0, and float32 rounds this away."""
+"""The weight of a worker that has no data. The group refuses 0, and float32 rounds this away."""
 
 
 class GaveUp(WorkerClosed):
-    """The trainer has left a wait for a stopped group, after a notice. It can only save."""
+    """The trainer stopped waiting for a stalled group after a SIGTERM. It can now only save."""
 
     def __str__(self) -> str:
         return "This worker gave up on a group that had stopped, after a SIGTERM. Join again."
@@ -58,9 +58,12 @@ class Training(ABC):
     note = b""
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
     skipped = False
-    """Set by an `apply` that leaves the weights alone, and so proves nothing of a joiner's."""
+    """Set by an `apply` that left the weights alone.
+
+    Such a step does not prove that a joiner's `apply` is right.
+    """
     gave_up = False
-    """A notice has ended the latest worker's wait for its first batches, so it can only save."""
+    """True if a SIGTERM ended the latest worker's wait for its first batches. It can only save."""
 
     def _apply_any(self, update: Update) -> object:
         update, departs = last_word.heard(update)
@@ -71,7 +74,10 @@ class Training(ABC):
         return SKIPPED if self.skipped else None
 
     def say(self, core: api.Worker, note: bytes) -> dict[str, Any] | None:
-        """Commits the `last_word`. Gives the sampler's state before it, if the group took it."""
+        """Commits the last member's parting note, which `last_word` describes.
+
+        Returns the sampler's state from before that step, or None if the group did not take it.
+        """
         self._before_last_word = None
         patience = threading.Timer(last_word.PATIENCE_S, core.interrupt)
         shortage.start(patience)
@@ -95,7 +101,7 @@ class Training(ABC):
         return core.rank, core.size, 0
 
     def seat(self, core: api.Worker) -> object:
-        """All that decides which batch is this worker's."""
+        """Returns a key that changes whenever another batch may have become this worker's."""
         return core.step, core.ranked, core.statistics().reloads, self.place(core)
 
     def rehearses(self, core: api.Worker) -> bool:
@@ -114,13 +120,16 @@ class Training(ABC):
         return bool(self.sampler and self.sampler.done)
 
     def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
-        """The batch in hand is handed out again, whatever becomes of the rest of the share."""
+        """Returns the current batch to the sampler, even if the rest of the share is used."""
         if self.sampler:
             named = samples if len(self.note) < MAX_NOTE_BYTES // 4 else ()
             self.note += self.sampler.put_back(self.place(core)[2], faulty=faulty, samples=named)
 
     def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
-        """If the note is too long to go with it, the whole share is handed out again."""
+        """Commits the gradient with the pending note.
+
+        If the note is too long, commits no gradient, so that the whole share is handed out again.
+        """
         note, self.note = self.note, b""
         if len(note) > MAX_NOTE_BYTES:
             return core.commit(None)
@@ -132,7 +141,10 @@ class Training(ABC):
         return self.sit_out(core)
 
     def repair_seeded(self, core: api.Worker) -> None:
-        """Comes before every call to the core, which may copy seeded state for a joiner."""
+        """Restores seeded values that are no longer finite.
+
+        It runs before every call to the core, which may copy them for a joiner.
+        """
         if names := self.seeded.repair():
             log.warning(
                 "Put back %d values on %s that were not finite after step %d, such as %r.",
@@ -179,14 +191,16 @@ class Worker:
         self._dealt_for: object = None
         self._in_hand: Batch | None = None
         self._deals = self._between_batches = False
-        """`batches` is in use, and the last batch that it began to load has been committed."""
+        """Whether `batches` is in use, and whether its latest batch has been committed."""
         self._exit = _entered(training, core)
         self._exit.enter_context(training.training())
         self._gave_up = training.gave_up
         training.seeded.keep()
 
     def commit(self, loss: torch.Tensor | float | None = None, weight: float = 1.0) -> Commit:
-        """Takes the place of clipping, of each `step()` and `update()`, and of `zero_grad()`.
+        """Contributes the model's gradients, and takes the step.
+
+        It replaces clipping, each `step()` and `update()`, and `zero_grad()`.
 
         `weight` is this gradient's share of the mean, such as its number of tokens.
         """
@@ -214,14 +228,15 @@ class Worker:
     def ready(self) -> None:
         """Waits until this worker's next gradient will count. The group then waits for that one.
 
-        Without it, a `Replica` joiner's first gradient is a rehearsal, which nobody waits for.
-        That is the default, since a first step that compiles would hold the group up. Call this
-        if the first step is an ordinary one: journal/torch-start.md.
+        Without this call, a `Replica` joiner's first gradient is dropped, and nobody waits for it.
+        That is the default, since a first step that compiles would hold the group up. Call this if
+        the first step is an ordinary one: journal/torch-start.md.
         """
         training = self._training
         if training.rehearses(self.core):
             with self._committing():
-                self.core.poll()  # Asks at once, since a first commit has memory to fault in.
+                # Asks for a rank at once. A first commit would fault in its memory before asking.
+                self.core.poll()
                 if training.rehearses(self.core):
                     training.sit_out(self.core)
                 training.state.complete()
@@ -264,7 +279,10 @@ class Worker:
         return ()
 
     def _sit_out(self) -> None:
-        """The program cannot act on a notice of preemption from in here, so `batches` ends."""
+        """Commits without a batch.
+
+        If the wait is given up after a SIGTERM, `batches` ends, so that the program can save.
+        """
         self.core._engine.meter.enter(began := time.monotonic())
         with self._committing():
             try:
@@ -325,7 +343,7 @@ class Worker:
         return self.core.report
 
     def save(self, path: Path | str) -> Path | str:
-        """Writes this worker's copy of the group's state as a checkpoint, and says where."""
+        """Writes this worker's copy of the state as a checkpoint, and returns its path or URL."""
         return self._training.save(self.core, path)
 
     def statistics(self) -> Statistics:
@@ -338,7 +356,7 @@ class Worker:
         self.core._engine.note_ending()
         if batch:
             log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
-        # Among ranks, the error may be only that another has been killed.
+        # With several ranks, the error may only mean that another rank was killed.
         alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
         if batch and alone:
             self.core.bid_farewell(batch.seed)
@@ -352,7 +370,11 @@ class Worker:
             self._exit.close()
 
     def _say_last_word(self, batch: Batch, stack: contextlib.ExitStack) -> None:
-        """It is for standbys. This process may found a run again, and try the batch itself."""
+        """Tells the standbys on which batch the last member failed.
+
+        Its own sampler is then rewound, since this process may found a run again and retry that
+        batch.
+        """
         sampler = require_sampler(self._training)
         with contextlib.suppress(SwarmfillError):
             if before := self._training.say(self.core, last_word.note(batch.seed)):

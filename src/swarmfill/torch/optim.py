@@ -45,7 +45,7 @@ class Portable(torch.optim.Optimizer):
         return loss
 
     def _step_one(self, param: Any, group: Group) -> None:
-        """Under DiLoCo with FSDP2, each rank has only some rows."""
+        """Steps one parameter. Under DiLoCo with FSDP2, each rank has only some of its rows."""
         gathers = is_sharded(param) and not self._elementwise
         values, grad = (
             (t.full_tensor() if gathers else local(t)).float() for t in (param, param.grad)
@@ -65,7 +65,7 @@ class Portable(torch.optim.Optimizer):
                 self.state[param][key] = moved
 
     def convert_state(self) -> None:
-        """Makes its own of the state that PyTorch's optimizer of the same name has left."""
+        """Converts the state left by PyTorch's optimizer of the same name to this one's form."""
         for state in self.state.values():
             for key, value in list(state.items()):
                 if key == "step":

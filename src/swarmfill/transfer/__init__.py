@@ -1,4 +1,7 @@
-"""Serves a state at a step, and pulls it from many peers at once. Usable without a group."""
+"""Serves a state at a step, and pulls it from many peers at once. Usable without a group.
+
+A module that is marked "Pure" does no I/O and reads no clock, so the simulator can run it.
+"""
 
 from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.puller import Puller

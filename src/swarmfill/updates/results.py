@@ -26,7 +26,7 @@ SKIPPED = object()
 
 
 class Means:
-    """Gives a large mean memory that has been used before, unless the program has a view of it.
+    """Reuses memory for large means, unless the program still has a view of the last one.
 
     Fresh pages can cost several times as much as the division. A gradient's memory is idle from
     the decision of its step until the next `commit`, so a member needs no other.
@@ -39,7 +39,7 @@ class Means:
 
     @contextlib.contextmanager
     def after(self, gradient: Contribute | None) -> Iterator[None]:
-        """Meanwhile, the means of later steps may overwrite it."""
+        """Lets the means of later steps reuse the memory of `gradient`, within the block."""
         self._gradient = gradient
         try:
             yield
@@ -73,7 +73,7 @@ class Update:
     """What the group agreed on for one step. It is the same on every worker."""
 
     step: int
-    """The step that it leads to."""
+    """The state's step once this update has been applied."""
     contributors: tuple[str, ...]
     weight: float
     """The sum of the contributors' weights."""
@@ -82,18 +82,21 @@ class Update:
     ranks: tuple[int, ...] = ()
     """The contributors' ranks while they computed their gradients, in the same order."""
     size: int = 0
-    """How many members had a rank then."""
+    """How many members had a rank while the gradients were computed."""
     nonfinite: tuple[str, ...] = ()
     """The members whose gradients were left out for not being finite."""
     nonfinite_ranks: tuple[int, ...] = ()
     scope: tuple[str, ...] = ()
-    """The parts to advance, in the order of their declaration. The common state always is."""
+    """The parts to advance, in the order of their declaration.
+
+    The common state is always advanced too.
+    """
     partial: bool = False
     """Some parts are not in `scope`: a join is still writing them, so they must be left alone."""
     declared: tuple[str, ...] = ()
-    """Those of `nonfinite` that said so themselves, with `commit(None)`."""
+    """The members in `nonfinite` that reported it themselves, with `commit(None)`."""
     notes: Mapping[int, bytes] = field(default_factory=dict)
-    """By rank, what members gave to `commit` as its `note`."""
+    """The `note` that each member gave to `commit`, by rank."""
     absent: Mapping[str, int] = field(default_factory=dict)
     """The rank of each member that gave nothing."""
     departed: tuple[str, ...] = ()
@@ -101,7 +104,7 @@ class Update:
     reduction: Reduction = "mean"
     _means: Means = field(default_factory=Means, repr=False, compare=False)
     farewells: Mapping[str, int] = field(default_factory=dict, repr=False)
-    """For the `Sampler`: what those of `departed` that were not killed said as they went."""
+    """For the `Sampler`: the parting report of each member in `departed` that was not killed."""
     arrived: tuple[str, ...] = field(default=(), repr=False)
     """For the `Sampler`: the members that get their ranks with this step."""
     length: int = 0
@@ -168,7 +171,7 @@ class Update:
         return [memoryview(self.payload)[start:end] for start, end in itertools.pairwise(edges)]
 
     parts = contributions
-    """Its name in programs written for earlier releases."""
+    """The name that `contributions` had in earlier releases."""
 
 
 @dataclass(frozen=True)
@@ -178,10 +181,16 @@ class Commit:
     step: int
     """The worker's step now."""
     used: bool | None
-    """None if it was sent, and the worker then reloaded past the step that would have told, or
-    stopped waiting on a notice of preemption."""
+    """Whether the gradient was part of the update.
+
+    None if that is unknown: the gradient was sent, but the worker then reloaded past that step, or
+    stopped waiting after a notice of preemption.
+    """
     contributors: tuple[str, ...]
-    """Of the update that the gradient was meant for. Empty if the worker never saw that one."""
+    """The contributors to the update that the gradient was meant for.
+
+    Empty if the worker never saw that update.
+    """
     reloaded: bool
     """The state was pulled again, so some steps were never given to `apply`."""
 
@@ -203,9 +212,12 @@ class JoinReport:
     phases: Mapping[str, float]
     """When each phase ended: pin, pull, replay, verify, admit, and confirm."""
     parts: int = 1
-    """How many parts were rolled. 1 if the whole state was pulled at one step."""
+    """How many parts a rolling join pulled. 1 if the whole state was pulled at one step."""
     fallback: str = ""
-    """Why a state that has parts could not be rolled. Empty if it was, or was too small to gain."""
+    """Why a state that has parts had to be pulled whole.
+
+    Empty after a rolling join, or if the state was too small to gain from one.
+    """
 
 
 @dataclass(frozen=True)

@@ -42,7 +42,7 @@ Enter = TypeVar("Enter", bound=Callable[..., Any])
 Apply = Callable[[Update], object]
 OnProgress = Callable[[Progress], object]
 OnStart = Callable[[Callable[[], None]], object]
-"""Is given the worker's `interrupt`, before the call that makes the worker waits for anything."""
+"""A callback that gets the worker's `interrupt`, before `found`, `join` or `standby` waits."""
 
 
 class _Peer:
@@ -55,7 +55,7 @@ class _Peer:
 
     @property
     def address(self) -> str:
-        """What others list as a neighbor."""
+        """The address that other workers can list in their `neighbors`."""
         return self._engine.sidecar.address
 
     @property
@@ -65,14 +65,14 @@ class _Peer:
 
     @property
     def report(self) -> JoinReport | None:
-        """None for the founder."""
+        """How this worker's join went. None for the founder."""
         return self._engine.report
 
     def save(self, path: Path | str) -> Path | str:
         """Writes this worker's own copy as a checkpoint, as on a notice of preemption.
 
-        It needs no other member. Returns where the file is: beside `path` if that is a better one.
-        For a bucket's URL it returns a URL.
+        It needs no other member. Returns the path or URL of what it wrote. If `path` already holds
+        a better checkpoint, the new file is put beside it.
         """
         return shortage.again_with_room(lambda: self._engine.save(locate(path)))
 
@@ -83,8 +83,11 @@ class _Peer:
         self._engine.close()
 
     def bid_farewell(self, batch_seed: int | None) -> None:
-        """For an adapter, ahead of `close`: the batch that an exception came from, or None if it
-        knows that no batch is in hand. `close` alone cannot know, and so says nothing."""
+        """Tells the group whether a batch caused this exit. Adapters call it before `close`.
+
+        `batch_seed` is the seed of the batch that raised an exception, or None if no batch was in
+        progress. `close` alone cannot know which, and so reports nothing.
+        """
         self._engine.bid_farewell(batch_seed)
 
     def interrupt(self) -> None:
@@ -92,7 +95,10 @@ class _Peer:
         self._engine.sidecar.interrupt()
 
     def _tell_trainers(self, trainers: pipe.Trainers) -> None:
-        """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
+        """Reports the trainers' progress for `status`.
+
+        The group cannot see it, since a sync thread goes on committing for a hung trainer.
+        """
         self._engine.meter.held_back = self.name in trainers.held_back
         self._engine.sidecar.tell(trainers)
 
@@ -109,9 +115,9 @@ class Worker(_Peer):
     _polled: Sequence[tuple[Sampler, int]] = ()
     """The state's samplers, each with its `reads` when a `poll` last moved this worker on."""
     _is_metered = True
-    """False under an adapter, whose trainer's commits are not these."""
+    """False under an adapter, which times its trainer's commits itself."""
     _reviews_rescue = True
-    """False under an adapter, which does that on its trainer's thread."""
+    """False under an adapter, which reviews the rescue file on its trainer's thread."""
 
     def __init__(self, engine: Engine, state: Any) -> None:
         super().__init__(engine, state)
@@ -162,12 +168,12 @@ class Worker(_Peer):
         if self._engine.paused:
             return self._resume()
         if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
-            gradient, note = None, b""  # It is of a batch that may be another worker's by now.
+            gradient, note = None, b""  # Its batch may be another worker's by now.
         reduction, take = (
             life.standing.reduction if life.standing else "mean",
             self._engine.sidecar.take,
         )
-        self._engine.means.clear()  # What a replay used, before the gradient needs as much.
+        self._engine.means.clear()  # Frees a replay's memory before the gradient is copied.
         contribution = gradients.contribution(
             gradient, weight, life.step, reduction, note, peak, take
         )
@@ -193,9 +199,9 @@ class Worker(_Peer):
     def _give_early(
         self, step: int, gradient: Any, weight: float, period_s: float
     ) -> events.Contribute | None:
-        """For adapters, from any thread: what the commit on `step` is expected to give.
+        """Sends the gradient for `step` ahead of its commit. Adapters call it from any thread.
 
-        Its sum starts at once. If that commit gives anything but the result as its gradient, the
+        The sum starts at once. That commit must pass the returned value as its gradient, or the
         group sums the step again.
         """
         standing, sidecar = self._engine.life.standing, self._engine.sidecar
@@ -209,9 +215,9 @@ class Worker(_Peer):
     def poll(self) -> Commit | None:
         """Applies the updates that have already arrived, without waiting for another.
 
-        For steps of minutes: it tells a worker that the step it is working on has passed. None if
-        neither the state nor this worker's rank changed. Otherwise the next gradient is left out,
-        if the state has a `Sampler` and none has been asked for a batch since.
+        Call it during steps that take minutes, to learn that the group has moved on. Returns None
+        if neither the state nor this worker's rank changed. Otherwise, ask the state's `Sampler`,
+        if it has one, for a new batch, or the next gradient is left out.
         """
         if result := self._poll():
             self._polled = [(each, each.reads) for each in _samplers_in(self._state) if each.reads]
@@ -232,7 +238,7 @@ class Worker(_Peer):
         return self._engine.statistics()
 
     def extend_join(self, seconds: float) -> None:
-        """For adapters, whose `join` has gone on for so long since this worker's returned."""
+        """Adds the time that an adapter's `join` took after the core's to the join's report."""
         if report := self._engine.report:
             self._engine.report = report = replace(report, join_s=report.join_s + seconds)
             log.info("This worker is ready to train. Its join took %.2f s in all.", report.join_s)
@@ -253,19 +259,22 @@ class Worker(_Peer):
         return standing.handover if standing else None
 
     def _say_drained(self) -> None:
-        """For an adapter whose state `drains`. Safe from any thread."""
+        """Tells the group that all training has been sent for a handover. Safe from any thread."""
         if handover := self._handover:
             drained = msgspec.structs.replace(handover, stage=events.Stage.DRAINED)
             with contextlib.suppress(OSError, WorkerClosed):  # The run may have ended already.
                 self._engine.sidecar.tell(drained)
 
     def _trains_on(self) -> None:
-        """For an adapter. A program that does so after its save has outlived that notice."""
+        """Notes that the program still trains after its save, and so has outlived the notice."""
         notice = self._engine.notice
         notice.survived = notice.answered
 
     def _gives_up(self, waiting_since: float) -> bool:
-        """For a trainer that waits while another thread commits: it has a notice, and no group."""
+        """Whether a trainer should stop waiting for its sync thread.
+
+        It should once a notice of preemption is overdue and the group has stalled.
+        """
         return self._is_overdue(waiting_since) and bool(self._engine.life.stalled)
 
     def _is_overdue(self, waiting_since: float) -> bool:
@@ -293,7 +302,9 @@ class Standby(_Peer):
         self._engine.promote()
 
     def wait(self) -> Worker:
-        """Applies the group's updates until `promote`, SIGUSR1 or a shortfall makes it a member.
+        """Applies the group's updates until this standby is promoted, and returns its `Worker`.
+
+        It is promoted by `promote`, by SIGUSR1, or when the group falls below `wanted_size`.
 
         It also returns 5 s after a SIGTERM that the program handles, so that the program can save.
         That worker asks to be a member only if the program goes on to `commit` or `poll`.
@@ -316,7 +327,10 @@ class Standby(_Peer):
 
 
 def _resuming(enter: Enter) -> Enter:
-    """After a handover, the note decides whether a worker founds or joins, and not its program."""
+    """Wraps `found`, `join` or `standby` so that it resumes from a handover, if there was one.
+
+    The handover's note then decides whether this worker founds or joins.
+    """
 
     @functools.wraps(enter)
     def resuming(state: Any, apply: Apply, config: Config, **options: Any) -> Any:
@@ -432,7 +446,7 @@ def standby(
     on_progress: OnProgress | None = None,
     on_start: OnStart | None = None,
 ) -> Standby:
-    """Like `join`, but stops short of membership. Call `wait` next, to keep up with the group."""
+    """Like `join`, but does not become a member. Call `wait` next, to keep up with the group."""
     signal = PromotionSignal()
     try:
         source = _as_state(state, seeded, parts, touches)
@@ -498,7 +512,7 @@ def _samplers_in(state: Any) -> list[Sampler]:
 
 
 def _announced(state: State, apply: Apply) -> Apply:
-    """A tree has to let go of its arrays first, since `apply` may replace them."""
+    """Wraps `apply` so that a tree first releases its arrays, which `apply` may replace."""
     if not isinstance(state, Tree):
         return apply
 

@@ -1,4 +1,4 @@
-"""The leader's memory of who sits in which cell, and its choice of when to deal them anew."""
+"""The leader's record of which member is in which cell, and of when to form new cells."""
 
 from __future__ import annotations
 

@@ -1,9 +1,9 @@
-"""The cells of a sum in stripes: how they are dealt, and how a plan names them.
+"""The cells of a sum in stripes: how members are assigned to them, and how a plan encodes them.
 
-A cell is a few owners in one region, with the other members that send to them. Each owner has a
-seat, whose share says how many of the stripes fall to it. New connections are cold, so members stay
-in their cells, and an owner that goes leaves a vacant seat whose stripes the rest of its cell take.
-See journal/stripes-at-scale.md.
+A cell is a few owners in one region, with the other members that send to them. Each owner fills a
+slot, called a seat, whose share says how many of the stripes it sums. New connections start slowly,
+so members stay in their cells. An owner that goes leaves its seat vacant, and the rest of its cell
+take its stripes. See journal/stripes-at-scale.md.
 """
 
 from __future__ import annotations

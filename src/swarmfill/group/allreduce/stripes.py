@@ -1,4 +1,4 @@
-"""The ways that a large update takes. Each stripe is summed up a tree of its own, and comes back.
+"""The routes of a large update. Each stripe is summed up a tree of its own, and sent back down.
 
 Members form cells within their regions. A stripe has one owner in each cell, to which the cell
 sends. One of those sums it for its region, and one of those for the group. Every stripe has other

@@ -1,4 +1,4 @@
-"""Reaches a member the way that it was first reached, if its own address leads elsewhere.
+"""Dials a member at the address that first reached it, if its own address leads elsewhere.
 
 A worker in a container knows only its private address, while its neighbors list its machine's.
 """

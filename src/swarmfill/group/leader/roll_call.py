@@ -1,4 +1,4 @@
-"""Makes sure that the next voters are alive, before the present ones hand the run to them."""
+"""Checks that the next voters are alive, before the present voters are replaced by them."""
 
 from __future__ import annotations
 

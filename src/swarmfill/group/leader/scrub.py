@@ -1,8 +1,8 @@
 """Decides how much of the state the next step checks, and which newcomers need wait no longer.
 
-A state that hashes quickly is audited whole. A larger one is checked a scrub range at a time, in
-turn, so that no step is long. A scrub range rules on nothing: if its roots differ, the whole state
-is audited.
+A state that hashes quickly is audited whole. A larger one is scrubbed: each step checks one range
+of it, so that no step is long. A scrub never decides who is right. If the roots of a range differ,
+the whole state is audited.
 """
 
 from __future__ import annotations

@@ -1,8 +1,9 @@
 """Finds the members that cannot be dialled, such as those behind NAT. They are called undialable.
 
-A link that works shows nothing, since the other end may have dialled it. So every member knocks
-once at each voter, and every voter once at each member, and again when their link is replaced.
-Until a knock fails, a member is taken to be reachable, and a wrong guess costs only time.
+A link that works shows nothing, since the other end may have dialled it. So workers make test
+connections, called knocks. Every member knocks once at each voter, and every voter once at each
+member, and again when their link is replaced. Until a knock fails, a member is taken to be
+reachable, and a wrong guess costs only time.
 """
 
 from __future__ import annotations

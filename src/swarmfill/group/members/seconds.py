@@ -1,8 +1,8 @@
-"""A second proven member's root, for a worker or an operator that could dial only the one that it
-copied.
+"""Gets a second proven member's root, for a worker or operator that can dial only its donor.
 
-The question goes through a member that it does reach. The answer is read between two steps, so
-nobody waits for a gradient. Any of it may be lost, and the copy then stays marked as one word.
+A copy that such a root confirms is called seconded. The question is relayed by a member that the
+asker does reach. The root is read between two steps, so nobody waits for a gradient. Any message
+may be lost, and the copy then stays marked as resting on one member alone.
 """
 
 from __future__ import annotations

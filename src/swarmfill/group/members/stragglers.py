@@ -1,4 +1,4 @@
-"""Tells a hung trainer from a slow one. Its own sidecar judges, which knows its habits."""
+"""Tells a hung trainer from a slow one. Its own sidecar decides, since it knows the usual pace."""
 
 from __future__ import annotations
 

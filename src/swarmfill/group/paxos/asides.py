@@ -1,9 +1,10 @@
-"""Gets what a change of voters needs past a payload that fills the link.
+"""Sends the messages for a change of voters around a large payload that fills the link.
 
 Links keep order, so a vote would wait for as long as a gradient takes to cross a slow uplink. Dead
-voters would keep their seats for that long, and one more death could stop the run.
+voters could not be replaced for that long, and one more death could stop the run.
 
-An aside only copies what has been sent in order, so it may be lost, late or repeated.
+So a copy of the message, called an aside, goes outside that order. The original is still sent in
+order, so an aside may be lost, late or repeated.
 """
 
 from __future__ import annotations

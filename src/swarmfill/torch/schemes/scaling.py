@@ -1,4 +1,4 @@
-"""Loss scaling, with the verdict on an overflow made outside the `GradScaler`."""
+"""Loss scaling, in which the group and not the `GradScaler` decides whether a step overflowed."""
 
 from __future__ import annotations
 

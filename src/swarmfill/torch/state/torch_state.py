@@ -38,12 +38,13 @@ _Survey = tuple[tensors.Flat, dict[str, Place]]
 
 
 class TorchState:
-    """`objects` are replicated with the model's parameters. Its buffers and `seeded` are copied.
+    """Presents a PyTorch model and the objects that train it as one `swarmfill.State`.
 
-    `masters` are replicated in the place of the parameters of the same names. `settings` are
-    values that every worker must have been started with. A restore may change them, but not the
-    `fixed_settings`. `digests` are of values outside the state, which a restore may change only if
-    it is told to.
+    `objects` are replicated with the model's parameters. Its buffers and `seeded` are copied from
+    one donor. `masters` are replicated in the place of the parameters of the same names. `settings`
+    are values that every worker must have been started with. A restore may change them, but not the
+    `fixed_settings`. `digests` are hashes of values outside the state, which a restore may change
+    only if it is told to.
 
     `after_values` runs as soon as a load has replaced the plain values, and `after_load` once every
     tensor has been replaced too. `after_restore` comes between them, with the checkpoint's step and
@@ -175,7 +176,10 @@ class TorchState:
         self.around_restore(functools.partial(self._restore, saved))
 
     def memory_owners(self) -> list[object]:
-        """Not the tensors, since PyTorch cannot swap one that has a weak reference."""
+        """Returns the objects that stand for this state's memory, to be weakly referenced.
+
+        The tensors are left out, since PyTorch cannot swap one that has a weak reference.
+        """
         return [self, *self._modules.values()]
 
     def _restore(self, saved: Saved) -> None:
@@ -205,7 +209,10 @@ class TorchState:
         rewritten.fill(load)
 
     def _load(self, description: Description, resume: Callable[[], None] | None) -> Load:
-        """A restore, which has no group whose bits it must match, ends with `resume`."""
+        """Begins a load. A restore passes `resume`, which runs at the end.
+
+        A restore skips the probe's check, since it has no group whose bits it must match.
+        """
         ours, own = self.survey()
         specs = {spec.name: spec for spec in description.tensors}
         with _well_formed():
@@ -213,7 +220,7 @@ class TorchState:
             settings = theirs[OWN]["settings"]
             require_settings(self._settings, settings, [*self._settings, *settings])
             seeded = tensors.unpack(description.seeded)
-            # An older checkpoint does not say how its tensors lay, so ours stay as they are.
+            # An older checkpoint has no record of strides and overlaps, so ours stay as they are.
             said = Placement.decode(seeded["placement"]) if "placement" in seeded else None
             follows = said is not None and said.origin == self._origin
             self._check_tensors(ours.specs, description.tensors, follows)
@@ -275,13 +282,13 @@ class TorchState:
             self._after_load()
 
     def survey(self) -> _Survey:
-        """The replicated tensors as they are now, and how they lie."""
+        """Returns the replicated tensors as they are now, and their layout in memory."""
         return self._reader()()
 
     def _give_memory(
         self, objects: Mapping[str, Stateful], seeded: Mapping[str, Stateful]
     ) -> dict[str, torch.nn.Module]:
-        """To what was built on the meta device beside the model. Gives every module."""
+        """Allocates what was built on the meta device beside the model. Returns every module."""
         named = {**objects, **{f"seeded.{name}": each for name, each in seeded.items()}}
         modules = {n: each for n, each in named.items() if isinstance(each, torch.nn.Module)}
         for name, each in named.items():
@@ -346,9 +353,10 @@ class TorchState:
     def _check_tensors(
         self, ours: Sequence[Tensor], theirs: Sequence[Tensor], follows: bool
     ) -> None:
-        """An optimizer makes its tensors as it goes, so either side may lack some of those.
+        """Raises `LayoutMismatch` if our tensors do not match the group's.
 
-        If this worker `follows`, having begun as the run did, they may also have changed form.
+        An optimizer makes its tensors as it goes, so either side may lack some of those. If this
+        worker began as the run did (`follows`), they may also have changed shape or type.
         """
         if ours is theirs:
             return
@@ -366,7 +374,7 @@ class TorchState:
                 raise LayoutMismatch(name, f"declared before {spec.name!r}", "after it")
 
     def _plan(self, ours: Places, theirs: Places, kept: dict[str, torch.Tensor]) -> PlacementPlan:
-        """Takes the tensors that lie otherwise than the group's out of `kept`."""
+        """Removes from `kept` the tensors whose layout in memory differs from the group's."""
         placed = sorted((ours.keys() | theirs.keys()) & kept.keys())
         held = dict.fromkeys(sorted(placed, key=lambda name: -kept[name].nbytes))
         plan = placement.plan(ours, theirs, held, set(filter(self._is_fixed, held)))

@@ -1,4 +1,4 @@
-"""What the rolling pulls that failed mean for the next pull. Pure."""
+"""Decides how to make the next pull, from the ways in which earlier rolling pulls failed. Pure."""
 
 from __future__ import annotations
 

@@ -1,5 +1,4 @@
-"""How long a joiner has reached one proven member and no other, as from outside that proven
-member's NAT. Pure."""
+"""Times how long a joiner has reached only one proven member, as from outside a NAT. Pure."""
 
 from __future__ import annotations
 

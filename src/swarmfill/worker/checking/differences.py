@@ -1,8 +1,7 @@
 """Names what differs between two workers' states, which the roots of an audit cannot.
 
-Each worker hears an audit's audit result while it still holds that step. If the audit result is
-split, those concerned hash each tensor and plain value, and the first few ranks send theirs to the
-others.
+Each worker hears an audit's result while it still holds that step. If the roots differ, the workers
+concerned hash each tensor and plain value, and the first few ranks send their hashes to the others.
 """
 
 from __future__ import annotations

@@ -1,5 +1,4 @@
-"""Hashes the trainer's own state: on the scrub range if that is cheap, and else beside the
-training."""
+"""Hashes the trainer's own state: at once if that is cheap, and otherwise beside the training."""
 
 from __future__ import annotations
 

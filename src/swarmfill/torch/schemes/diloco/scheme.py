@@ -49,20 +49,26 @@ _SIZED = "the outer momentum follows the group's size"
 
 
 class _Tally(NamedTuple):
-    """Replicated. Most of the group's steps are roll calls, and only some end a round."""
+    """The replicated count of rounds.
+
+    Most of the group's steps are roll calls, in which workers only report progress.
+    """
 
     rounds: int = 0
     steps: int = 0
-    """The inner steps before this round."""
+    """How many inner steps came before this round."""
     closing: bool = False
 
 
 class DiLoCo(LocalTraining[PlainSyncThread]):
-    """A round is `inner_steps` calls of `commit` on the faster half of the workers.
+    """Trains locally for a round, and then averages how far the workers' weights have moved.
 
-    Replicated: a float32 copy of the trained parameters, kept on the CPU, and the optimizer that
-    `outer` makes for it. The inner `optimizer` and `scaler` are local, so they may be of any kind
-    on any hardware, and a joiner's start fresh. Its `scheduler` is wound forward.
+    A round is `inner_steps` calls of `commit` on the faster half of the workers.
+
+    The replicated state is a float32 copy of the trained parameters, kept on the CPU, and the
+    optimizer that `outer` makes for it. The inner `optimizer` and `scaler` are local, so they may
+    be of any kind on any hardware. A joiner starts with fresh ones, and its `scheduler` is advanced
+    to the group's step.
     """
 
     def __init__(
@@ -116,7 +122,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self.division = Division(self.state, objects, probe)
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
-        """For the masters and the vector, which the trainer and its sync thread share."""
+        """Guards the master weights and the vector, which the trainer and sync thread share."""
         self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
@@ -130,7 +136,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self.team.attach(self, weights.replicated.values())
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
-        """`step` is the group's, as `swarmfill.restore` gives it. Any other counts as rounds."""
+        """Founds a run at the group's `step`, as `swarmfill.restore` returns it.
+
+        Any other value is taken as a number of rounds.
+        """
         self.state.require_values()  # Before a round's start writes to every parameter.
         self._take_model()
         self._averaged.found()
@@ -164,7 +173,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return self._vector.nbytes
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
-        """Waits for the group only at the end of a round."""
+        """Takes one inner step. It waits for the group only at the end of a round."""
         assert self._sync_thread
         if self._sync_thread.over:
             return self._finish_step(self._sync_thread, used=False)
@@ -186,7 +195,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return self._finish_step(self._sync_thread, used=False, resting=not self._borrower.step())
 
     def _drain_step(self, thread: PlainSyncThread, stopped_at: int) -> tuple[Commit, bool]:
-        """It ends the round at once. Every trainer has heard of the handover when that is over."""
+        """Ends the round at once. After that round, every trainer knows of the handover."""
         is_in_time, self._done = not thread.over, self._inner_steps - 1
         return self._finish_step(thread, used=False), is_in_time
 
@@ -211,7 +220,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         with self._lock:
             self._end_round(update, answers, screening)
         if not (self._sync_thread or self._joining or update.partial):
-            self._restart()  # A standby is ready at any moment.
+            self._restart()  # A standby's model must be ready to train at any moment.
             self._wind(self._step)
 
     # The replicated side.
@@ -307,7 +316,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     @contextlib.contextmanager
     def _sized_momentum(self, size: int) -> Iterator[None]:
-        """Only for the step, since a restore compares the settings with the program's."""
+        """Sets the outer momentum for the group's size, within the block.
+
+        The old value is put back, since a restore compares the settings with the program's.
+        """
         groups = self._outer.param_groups if self.state.notes.get(_SIZED) else []
         before = [group["momentum"] for group in groups]
         for group in groups:
@@ -319,7 +331,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
                 group["momentum"] = value
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
-        """In an earlier release's checkpoint, every step of the group is a round."""
+        """Runs after a restore. In an earlier release's checkpoint, every step is a round."""
         if self._names_outer:
             self.state.notes[_SIZED] = False
         if "tally" not in self.state.notes:
@@ -342,7 +354,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return PlainSyncThread(core, settle, steps, standing, self._restrain)
 
     def _restrain(self, offer: Offer, limit: float) -> Offer:
-        """A worker that is clipped has no say in the buffers or in the group's loss."""
+        """Clips an offer to `limit`. A clipped offer counts for neither buffers nor loss."""
         vector, size = self._vector, offer.offered.size if offer.offered else 0.0
         if limit or self._core.name in buffers.outliers(self.state.notes, ALL):
             vector.counts[:], offer = 0, offer._replace(muted=True)
@@ -399,7 +411,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return Offer(vector.whole(), self._weight, False, report, offered, self._mark, moved)
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
-        """Whether the state was reloaded."""
+        """Starts the next round, and returns whether the state was reloaded meanwhile."""
         reloaded = False
         while True:
             round, end = thread.next_round()
@@ -444,7 +456,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
 
 def _norm(values: torch.Tensor) -> float:
-    """In float64, since squares overflow, and so in pieces, since that takes a copy."""
+    """Returns the norm, in float64 so that no square overflows. Pieces keep that copy small."""
     pieces = torch.split(values, 1 << 18)
     norms = (torch.linalg.vector_norm(each, dtype=torch.float64) for each in pieces)
     return math.hypot(*map(float, norms))

@@ -17,14 +17,16 @@ from swarmfill.updates.results import Update
 
 _SAFE_SCALE = 1e36
 _FLAG_SCALE = 2.0**-20
-"""Small, so that no flag passes for a gradient's peak."""
+"""This is small, so that no flag is mistaken for a gradient's largest value."""
 _LOSS = struct.Struct("<xdd?")
-"""Weighted, its weight, and whether the rows for padding had no gradient. It ends a note, after
-any entries of the sampler's."""
+"""The weighted loss, its weight, and whether the padding rows had no gradient.
+
+These end a note, after any entries of the sampler's.
+"""
 
 
 class Dense:
-    """Every value, as float32, averaged on the way."""
+    """No compression: every value is sent as float32."""
 
     reduction: Reduction = "mean"
 
@@ -47,14 +49,14 @@ class Dense:
         return vector.take_mean(update, only)
 
     def settle(self, applied: bool | None) -> None:
-        """Told whether what `encode` gave became part of an optimizer step. None: not known."""
+        """Records whether the last encoded gradient was applied. None means that is unknown."""
 
     def __repr__(self) -> str:
         return "Dense()"
 
 
 class Quantized(Dense):
-    """`bits` for each value, and a bfloat16 scale for each 64. The group sums them on the way.
+    """Compresses a gradient to `bits` for each value, with a bfloat16 scale for each 64 values.
 
     The rounding error is added to the next gradient. That remainder is local: a joiner starts with
     none, and so does a worker that cannot know whether it has been sent.

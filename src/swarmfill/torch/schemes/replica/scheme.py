@@ -150,7 +150,7 @@ class Replica(Scheme):
         self._watch = GradientWatch()
         self._idle = False
         self.had_no_batch = False
-        """Whether nobody had one in the group's last step, which the program then never sees."""
+        """Whether no worker had a batch in the last step. The program never sees such a step."""
         self._restored_step: int | None = None
         self._named: tuple[int, tuple[str, ...]] | None = None
         self._marks = self._mark()
@@ -184,7 +184,7 @@ class Replica(Scheme):
         if step != self._restored_step and _EMPTY in self.state.notes:
             if ancestry.ancestor_at(group_step := step + self.state.notes[_EMPTY]):
                 step = group_step  # The program gave the `step` of a worker that has closed.
-            else:  # It gives a count of its own.
+            else:  # The program counts steps in its own way.
                 del self.state.notes[_EMPTY]
         self._modes.train()
         self._max_norms.enforce(self._max_norms.names)
@@ -234,7 +234,7 @@ class Replica(Scheme):
         result = self.send(core, contribution if finite else None, weight)
         self.state.complete()
         applied = result.used and step + 1 not in self._skipped
-        # A state that had to be reloaded may have been wrong, and so may its remainder.
+        # After a reload, the rounding error may come from a wrong state, so it is dropped.
         self._compression.settle(None if result.reloaded else applied)
         return dataclasses.replace(result, step=self.counted(result.step), used=applied)
 
@@ -309,7 +309,7 @@ class Replica(Scheme):
     def training(self) -> Iterator[None]:
         self._follow_freezing()
         self._marks = self._mark()
-        self._compression.settle(None)  # An earlier life may have ended inside a commit.
+        self._compression.settle(None)  # An earlier worker may have closed inside a commit.
         with contextlib.ExitStack() as hooks:
             for optimizer in self._optimizers.values():
                 hooks.enter_context(optimizer.register_step_pre_hook(self._refuse_own_step))
@@ -327,7 +327,7 @@ class Replica(Scheme):
         broken = broken_workers(self._scaler, self.state.notes, update)
         scaled = expects_overflow(self._scaler)
         failed = zip(update.nonfinite, update.nonfinite_ranks, strict=False)
-        # A note blames the batch.
+        # A worker that left a note has blamed its batch, which explains the failure.
         unexplained = [n for n, rank in failed if rank not in update.notes and n not in broken]
         expected = scaled and bool(unexplained if update.nonfinite else not stepped)
         level = logging.DEBUG if expected else logging.WARNING
@@ -341,7 +341,10 @@ class Replica(Scheme):
         update_scale(self._scaler, (stepped or scaled) and not expected, self._vector.values.device)
 
     def _clip(self, only: Sequence[int] | None) -> bool:
-        """False if the norm overflows. PyTorch's own norm depends on the machine."""
+        """Clips the gradient, and returns False if its norm overflows.
+
+        PyTorch's own norm is not used, since its bits depend on the machine.
+        """
         if self._clip_norm is None:
             return True
         norm = portable.norm(self._vector.values)

@@ -60,11 +60,13 @@ _ABSENT_S = 5.0
 
 
 class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
-    """Each of the model's `parts` syncs once in `inner_steps` calls of `commit`, in turn.
+    """DiLoCo that syncs one part of the model at a time, while the training goes on.
 
-    Replicated, in `precision`: each part's synced weights and outer momentum. The model's own
-    weights, the inner `optimizer` and the `scaler` are local, and a joiner's optimizer starts
-    fresh. Its `scheduler` is wound forward.
+    Each of the model's `parts` syncs once in `inner_steps` calls of `commit`, in turn.
+
+    The replicated state is each part's synced weights and outer momentum, in `precision`. The
+    model's own weights, the inner `optimizer` and the `scaler` are local. A joiner's optimizer
+    starts fresh, and its `scheduler` is advanced to the group's step.
 
     With a GPU as `outer_device`, that state is kept, quantized, stepped and hashed there, and only
     an eighth of a sync's bytes cross the bus. Use it if the GPU has 6 bytes to spare for each
@@ -177,7 +179,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             team.attach(self, frozen.replicated.values())
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
-        """`step` is the group's, as `swarmfill.restore` gives it."""
+        """Founds a run at the group's `step`, as `swarmfill.restore` returns it."""
         if self._landing.is_torn:
             raise ConfigError(
                 "Cannot found a run: a join that failed has overwritten some of this model and of "
@@ -194,7 +196,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.notes[PARTS_NOTE] = self.state.parts.encode() if self.state.parts else None
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
-        self._copied.clear()  # They have yet to be sealed.
+        self._copied.clear()  # The parts have no seals to be checked against yet.
         return super()._found(config, size, step)
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
@@ -211,7 +213,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._schedule.shift = self._synced.shift
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
-        """An earlier release's checkpoint has its outer settings only among `settings`."""
+        """Runs after a restore. Earlier releases kept the outer settings only in `settings`."""
         saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
         self._synced.outer |= saved | self._named
         before = Schedule(
@@ -225,7 +227,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._fell_short = False
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
-        """A member waits for the repair of any part that it finds damaged."""
+        """Saves a checkpoint. A member first waits for the repair of any damaged part."""
         while True:
             try:
                 return super().save(core, path)
@@ -241,10 +243,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return self._synced.offer_bytes
 
     def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
-        """A copy of the group's parameters and buffers, for `load_state_dict(..., strict=False)`.
+        """Copies the group's parameters and buffers, for `load_state_dict(..., strict=False)`.
 
-        It raises if the worker left without the syncs that were due, unless `stale` ones will do.
-        A member waits for the repair of any part that it finds damaged.
+        Raises `WorkerClosed` if the worker left before all due syncs had arrived, unless `stale` is
+        true. A member waits for the repair of any part that it finds damaged.
         """
         read = functools.partial(self._copy_synced, stale)
         weights = self.team.sharded("synced", read) if self.team else read()
@@ -253,7 +255,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
         if self._life:
-            self._life.require()  # A forked child does not get their memory.
+            self._life.require()  # A forked child does not inherit the synced weights' memory.
         if self._fell_short and not stale:
             raise WorkerClosed(
                 "This worker left before the syncs or a repair that were due had reached it, so "
@@ -295,7 +297,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._late, self._synced.trainer = thread.uncollected if thread else {}, None
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
-        """Waits only when a sync is more than `overlap` steps late."""
+        """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
         thread, inner = self._sync_thread, self._inner
         assert thread
         if thread.lease and not self._borrower.holds(thread.lease):
@@ -344,7 +346,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._was_spoiled = True
             self._sync_thread.applied(outcome)
         elif outcome.syncs and not (update.partial or self._joining):
-            for sync in outcome.syncs:  # A standby is ready at any moment.
+            for sync in outcome.syncs:  # A standby's model must be ready to train at any moment.
                 self._reset(self._schedule.part(sync.number))
             self._wind(self._group_steps())
 
@@ -393,11 +395,14 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._resume(thread)
         last = after.last or before.last
         contributors = last.contributors if last else ()
-        reloaded = before.reloaded or after.reloaded  # One can also end inside `save`.
+        reloaded = before.reloaded or after.reloaded  # A reload can also end inside `save`.
         return Commit(self._step, used and not reloaded, contributors, reloaded)
 
     def _mend(self, thread: StreamingSyncThread, finite: bool) -> None:
-        """Each offer has checked its own part, so the whole model is read only on suspicion."""
+        """Starts again from the group's weights if the local training is no longer finite.
+
+        Each offer has checked its own part, so the whole model is read only on suspicion.
+        """
         suspect, self._was_spoiled = self._was_spoiled or not finite, False
         if self._inner.reset_if_spoiled(suspect):
             thread.give_up_lease(ruined=True)
@@ -453,7 +458,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._inner.reset()
         if lease := thread.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
-                self._start_again(thread)  # What it has yet to send is dealt again.
+                self._start_again(thread)  # The batches of its unsent steps are handed out again.
                 self._inner.reset_if_spoiled()
             self._borrower.take(lease, anew=news.reloaded)
         self._syncs, self._share = news.syncs, thread.share
@@ -482,7 +487,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if self._lender and self._left_at:
             name, lease, reached, _ = self._left_at
             if reached and self._lender.lease(name).number != lease:
-                self._restart()  # What it had yet to send is of batches that are dealt again.
+                self._restart()  # The batches of its unsent steps have been handed out again.
 
     def _resume(self, thread: StreamingSyncThread) -> None:
         self._wind(self._step)
