@@ -1,4 +1,7 @@
-"""What a worker's life asks of the world. Each docstring ends with what is sent back."""
+"""The effects that a worker's life yields, and that its engine carries out.
+
+Where an effect has a result, its docstring says what is sent back to the life.
+"""
 
 from __future__ import annotations
 
@@ -17,7 +20,7 @@ class Tell:
 
 @dataclass(frozen=True)
 class Receive:
-    """Waits up to `timeout_s` for news. A list of notices and `Promoted`."""
+    """Waits up to `timeout_s` for news, and returns a list of notices and `Promoted`."""
 
     timeout_s: float | None
 
@@ -26,8 +29,8 @@ class Receive:
 class Pull:
     """Loads one verified step, and follows the group from it, dropping all earlier news.
 
-    The state is withdrawn before it is written. `Loaded`, or the `Behind` that cut it short.
-    Raises `JoinRefused`.
+    The state is withdrawn before it is written. Returns `Loaded`, or the `Behind` that cut the pull
+    short. Raises `JoinRefused`.
     """
 
     run: bytes | None
@@ -47,12 +50,12 @@ class Keep:
     """
 
     run: bytes | None = None
-    """Whose it is, if it is verified, and so is published again if the repair is refused."""
+    """The state's run, if it is verified. It is then published again if the repair is refused."""
 
 
 @dataclass(frozen=True)
 class Revert:
-    """Ends the pull, and puts the kept copy back. Whether the state is now as it was at `Keep`."""
+    """Ends the pull and puts the kept copy back. Returns whether the state is as at `Keep`."""
 
 
 @dataclass(frozen=True)
@@ -99,7 +102,7 @@ class Spoiled:
 
 @dataclass(frozen=True)
 class Fetch:
-    """Lets a rolling pull go on for a moment. None, or the `Behind` that cuts it short."""
+    """Lets a rolling pull go on for a moment. Returns None, or the `Behind` that cuts it short."""
 
 
 @dataclass(frozen=True)
@@ -111,8 +114,10 @@ class Scope:
 
 @dataclass(frozen=True)
 class Check:
-    """Compares the state with the proven members' if every part is at one step. `Checked`, or
-    None."""
+    """Compares the state with the proven members', once every part is at one step.
+
+    Returns `Checked`, or None if the check has not passed yet.
+    """
 
     table: Table = field(default_factory=Table)
     """The newest logged roots. A state that matches them at their step needs no proven member."""
@@ -121,7 +126,7 @@ class Check:
 @dataclass(frozen=True)
 class Checked:
     applied: bool
-    """Every part has been through `apply`, which is proven with it."""
+    """Whether every part has been through `apply`, so that the match also proves `apply` right."""
     witnesses: tuple[str, ...] = ()
     alone: bool = False
     """No second proven member could be asked. Otherwise one witness has checked another's bytes."""
@@ -131,7 +136,7 @@ class Checked:
 
 @dataclass(frozen=True)
 class Apply:
-    """Runs the user's `apply`. Whether that says that it has skipped the update."""
+    """Runs the user's `apply`, and returns whether it reported the update as skipped."""
 
     stepped: Stepped
     scope: tuple[str, ...] | None = None
@@ -140,8 +145,10 @@ class Apply:
 
 @dataclass(frozen=True)
 class Publish:
-    """Offers the state to joiners. A `Hash` of `scrub_range` will follow. Whether that has
-    begun."""
+    """Offers the state to joiners.
+
+    Returns whether the `Hash` of `scrub_range`, which follows, has already begun.
+    """
 
     step: int
     scrub_range: ScrubRange = NOTHING
@@ -166,7 +173,7 @@ class Withhold:
 
 @dataclass(frozen=True)
 class FetchPart:
-    """Pulls a part group into spare memory, in this version or a later one. `Fetched`.
+    """Pulls a part group into spare memory, in this version or a later one. Returns `Fetched`.
 
     If that takes long, the group is told not to wait. Raises `JoinRefused`.
     """
@@ -179,8 +186,10 @@ class FetchPart:
 
 @dataclass(frozen=True)
 class ReplacePart:
-    """Writes the fetched copy over a damaged part group, which must then have this root.
-    `Sealed`."""
+    """Writes the fetched copy over a damaged part group, and returns `Sealed`.
+
+    The part group must then have this root.
+    """
 
     part_group: int
     root: bytes
@@ -196,15 +205,15 @@ class Hash:
 
 @dataclass(frozen=True)
 class Seal:
-    """Hashes what an update or a load has just written. `Sealed`, or None if that is too dear."""
+    """Hashes what an update or a load has just written. Returns `Sealed`, or None if too slow."""
 
     parts_only: bool = False
-    """None unless the state is guarded."""
+    """If true, only a guarded state is sealed, and the result for any other is None."""
 
 
 @dataclass(frozen=True)
 class Inspect:
-    """Checks a state that has been sealed, or those of its parts that are due. `Sealed`."""
+    """Checks a sealed state, or those of its parts that are due. Returns `Sealed`."""
 
 
 @dataclass(frozen=True)
@@ -229,15 +238,15 @@ class Sealed:
 
 @dataclass(frozen=True)
 class Cost:
-    """The seconds that a `Hash` of everything takes, and those of them that any scrub range takes
-    too."""
+    """Returns the seconds to hash the whole state, and the fixed cost that any range shares."""
 
 
 @dataclass(frozen=True)
 class Witness:
-    """Asks `count` members for their roots of one step, `min_step` or later. `(step, roots)`.
+    """Asks `count` members for their roots of one step, `min_step` or later.
 
-    Raises `JoinRefused`. A `Hash` always follows, so it may be started meanwhile.
+    Returns `(step, roots)`, or raises `JoinRefused`. A `Hash` always follows, so it may be started
+    meanwhile.
     """
 
     min_step: int
@@ -247,7 +256,7 @@ class Witness:
 
 @dataclass(frozen=True)
 class Clock:
-    """Marks the end of the join's `phase`, if one is named. The time in seconds."""
+    """Returns the time in seconds, and marks the end of the join's `phase`, if one is named."""
 
     phase: str = ""
 

@@ -70,7 +70,7 @@ class Paused(Exception):
 
 
 def _is_orderly(error: BaseException | None) -> bool:
-    """An exit by a signal's handler is, and one by the handler of an exception is not."""
+    """Whether no `Exception` is behind this exit, as when a signal's handler calls `sys.exit`."""
     while (error := handled.own(error)) and not isinstance(error, Exception):
         error = error.__context__
     return error is None
@@ -109,7 +109,7 @@ class Engine:
         self._kept_run: bytes | None = None
         self._sealed_run: bytes | None = None
         self._repairing = False
-        """From the start of a pull until its state is verified, and so published."""
+        """True from the start of a pull until its state is verified and published."""
         self.on_revert: Callable[[], None] | None = None
         """Told when a repair has failed, and the state is whole again, as it was before."""
         self.paused: tuple[Flow[Any], effects.Effect, float] | None = None
@@ -155,11 +155,14 @@ class Engine:
         condition.note_opened(state)
 
     def run(self, flow: Flow[T], pauses: bool = False) -> T:
-        """Any exception but `Paused` may leave the state between steps, so it ends the worker."""
+        """Runs a flow.
+
+        Any exception but `Paused` ends the worker, since it may leave the state between two steps.
+        """
         return self._drive(flow, None, time.monotonic() if pauses else None)
 
     def poll(self) -> Commit | None:
-        """It pauses once a repair has been refused and the old state is back."""
+        """Runs the life's `poll`. Raises `Paused` once a refused repair has been undone."""
         return self._drive(self.life.poll(), None, None, polls=True)
 
     def resume(self, wait: bool) -> object:
@@ -420,9 +423,10 @@ class Engine:
         return None
 
     def _receive(self, timeout_s: float | None) -> Any:
-        """A damaged worker that waits for a donor or for the group may well be killed there.
+        """Waits for news.
 
-        The thread that serves can find the damage during such a wait, so that looks again.
+        A damaged worker first writes a rescue file, since it may be killed while it waits. The
+        serving thread can find damage during a long wait, so the check is repeated.
         """
         life = self.life
         while self._sealing and timeout_s != 0 and (life.stalled or not life.standing):
@@ -434,7 +438,10 @@ class Engine:
         return self.sidecar.receive(timeout_s)
 
     def _receive_or_pause(self, timeout_s: float | None, since: float | None) -> Any:
-        """It pauses only where the state can be saved. With no `since`, it does so at once."""
+        """Waits for news, or raises `Paused` once a notice of preemption is overdue.
+
+        It pauses only where the state can be saved. With no `since`, it does so without waiting.
+        """
         end = math.inf if timeout_s is None else time.monotonic() + timeout_s
         while True:
             self._heed_notice()
@@ -450,7 +457,7 @@ class Engine:
                 raise Paused
 
     def _pause_replay(self, since: float | None) -> None:
-        """Between two updates. One that lags always has news, so it would never come to wait."""
+        """Checks for an overdue notice between two updates, since a lagging worker never waits."""
         self._heed_notice()
         if since is not None and self._saver.ready and self.notice.is_overdue(since):
             raise Paused
@@ -506,7 +513,7 @@ class Engine:
         return whole
 
     def _keep_disputed_copy(self) -> None:
-        """Nothing has shown that it is the wrong one, and it would end with this process."""
+        """Writes a disputed state to a rescue file, since nothing has shown that it is wrong."""
         if not self._saver.ready or self._backup.held:
             return
         if self._sealing and not self._sealing.seals.verify():
@@ -519,19 +526,27 @@ class Engine:
             rescue.write_damaged(self._saver, step, capture, lambda: damaged, self._series)
 
     def _keep_damaged_parts(self) -> None:
-        """Every other copy may be damaged too, and this one may have the parts that they lack."""
+        """Writes a damaged state to a rescue file, since it may have parts that others lack."""
         remains = self._sealing.remains() if self._sealing else None
         if remains and self._sealed_run in (None, self.life.run):
             self.rescue.keep_damaged(*remains, self._series)
 
     @property
     def _series(self) -> bytes:
-        """One whose `apply` never matched may be misbuilt, and then stops after every restart."""
+        """The key under which repeated rescue files are thinned out, or b"" to keep them all.
+
+        A worker whose `apply` never matched may be misconfigured, and then writes one after every
+        restart.
+        """
         proven = self._was_proven or self.life.verification.proven
         return b"" if proven else (self.life.run or b"") + self.credentials.name.encode()
 
     def _undo_repair(self, error: BaseException) -> None:
-        """A verified repair stands, unless the worker stops because it never reproduces it."""
+        """Puts the old state back as the worker stops.
+
+        A verified repair is kept, unless the worker stops because it cannot reproduce the group's
+        updates.
+        """
         disowned = isinstance(error, NotReproducible)
         undo = self._repairing or (disowned and self._backup.held)
         if undo and (self._backup.held or not self._torn) and self._revert():

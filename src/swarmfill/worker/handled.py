@@ -17,5 +17,5 @@ def note_beginning() -> None:
 
 
 def own(error: BaseException | None) -> BaseException | None:
-    """That exception, or None if it came before the worker."""
+    """Returns `error`, or None if it was already being handled when the worker began."""
     return None if error is None or _MARK in vars(error) else error

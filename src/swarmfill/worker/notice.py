@@ -26,27 +26,33 @@ _open: list[Notice] = []
 
 
 class Notice:
-    """Only the main thread hears signals, so on any other there is never a notice.
+    """Counts a worker's notices of preemption.
 
-    If it `holds`, the program's handler runs in `deliver`, where all ranks are at the same place.
+    Only the main thread gets signals, so a worker on any other never has one.
+
+    If `holds` is set, the program's handler is deferred to `deliver`, where all ranks are at the
+    same place.
     """
 
     def __init__(self) -> None:
         self.came_at = self._held_at = math.inf
         self.count = self.answered = 0
-        """How many have come, and how many of those a save has followed."""
+        """How many notices have come, and how many of them a save has followed."""
         self.survived = 0
-        """How many of those the program has then trained on after, so that they count no more."""
+        """How many of those the program has outlived by training on. They no longer count."""
         self.holds = self.held = self._knows = False
         self.tell_others: Callable[[], object] = bool
-        """Runs when it can be held no longer, so that every other rank `hears` of it."""
+        """Runs when a notice can be deferred no longer, so that every other rank `hears` of it."""
         self.on_signal: Callable[[], object] = bool
         """Runs in the signal's handler, once the notice has been counted."""
         self._timer: threading.Timer | None = None
         self.listen()
 
     def listen(self) -> bool:
-        """Before each wait, since the program may set its handler at any time."""
+        """Wraps the program's SIGTERM handler, and returns whether there is one.
+
+        Call it before each wait, since the program may set its handler at any time.
+        """
         if threading.current_thread() is not threading.main_thread():
             return False
         if self not in _open:
@@ -60,7 +66,7 @@ class Notice:
         return self.count > self.survived and time.monotonic() > due_at
 
     def presses(self, waiting_since: float) -> bool:
-        """It is overdue, and the program has yet to save."""
+        """Whether a notice is overdue, and the program has yet to save."""
         return self.count > self.answered and self.is_overdue(waiting_since)
 
     def deliver(self) -> None:
@@ -95,7 +101,10 @@ class Notice:
                 signal.signal(signal.SIGTERM, handler.own)
 
     def _hold(self) -> bool:
-        """False once it has been held for too long, which the timer's signal finds."""
+        """Defers the program's handler.
+
+        Returns False after `HOLD_S`, when a timer sends the signal again.
+        """
         if not self.held:
             self.held, self._held_at = True, time.monotonic()
             self._timer = threading.Timer(HOLD_S, self._let_go)

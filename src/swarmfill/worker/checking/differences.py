@@ -29,7 +29,7 @@ WAIT_S = 5.0
 _SENDERS = 3
 _NAMED = 3
 _DEPTH = 4
-"""Enough for one setting of one of an optimizer's groups."""
+"""How deep nested values are named. This reaches one setting of an optimizer's group."""
 _BYTES = 8
 
 
@@ -40,7 +40,7 @@ class Differences:
         self._changed = threading.Condition()
         self._step = -1
         self._own: dict[str, bytes] = {}
-        """Of that step, until they have been told from another's."""
+        """This worker's fingerprints at `_step`, kept until a difference has been found."""
         self._theirs: list[pipe.Fingerprints] = []
         self._found = ""
 
@@ -52,7 +52,7 @@ class Differences:
             self._due = news
 
     def take(self, state: State, step: int, rank: int | None) -> pipe.Fingerprints | None:
-        """Call it while the state is whole at `step`. Gives what is to be sent."""
+        """Returns the fingerprints to send, if any. Call it while the state is whole at `step`."""
         if not (audit_result := self._due) or audit_result.step > step:
             return None
         self._due, wrong = None, (*audit_result.against, *audit_result.outvoted)
@@ -72,13 +72,13 @@ class Differences:
         return pipe.Fingerprints(step, b"".join(own.values()), wrong) if sends else None
 
     def hear(self, theirs: pipe.Fingerprints) -> None:
-        """From any thread. They may come before the audit result does."""
+        """Takes a peer's fingerprints, on any thread. They may come before the audit result."""
         with self._changed:
             self._theirs = [*self._theirs[-_SENDERS:], theirs]
             self._compare()
 
     def explain(self, error: SwarmfillError) -> None:
-        """Adds the last that was found to the error's message."""
+        """Appends the latest difference that was found to the error's message."""
         with self._changed:
             self._changed.wait_for(lambda: self._found or not self._own, WAIT_S)
             if self._found:
@@ -98,7 +98,7 @@ class Differences:
 
 
 def _fingerprints(capture: Capture) -> dict[str, bytes]:
-    """Each covers its name, so the other side needs no names, nor the same layout."""
+    """Hashes each tensor and plain value with its name, so that names need not be sent."""
     description = capture.describe()
     filled = {at: spec for at, spec in enumerate(description.tensors) if spec.nbytes}
     ranges = [Range([at], 0, spec.nbytes) for at, spec in filled.items()]

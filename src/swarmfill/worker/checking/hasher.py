@@ -29,31 +29,38 @@ class Hasher:
     def __init__(self) -> None:
         self._background = shortage.Pool(1, "swarmfill-hash")
         self._running: dict[ScrubRange, Future[bytes]] = {}
-        """At most one."""
+        """The hash that is running in the background. There is at most one."""
         self._setups_s: deque[float] = deque(maxlen=3)
         self._costs_s: deque[float] = deque(maxlen=3)
         self._wide_costs_s: deque[float] = deque(maxlen=3)
-        """A narrow scrub range that waits for a core looks very dear, and the next would be
-        narrower."""
+        """The costs measured on wide ranges.
+
+        A narrow range that had to wait for a core looks very expensive, which would make the next
+        one narrower still.
+        """
         self._published_at, self._step_s = time.monotonic(), 0.0
 
     @property
     def cost_s(self) -> float:
-        """Of everything. The least of the last few, or a busy moment would thin out the audits."""
+        """The time to hash the whole state.
+
+        It is the least of the last few, or one busy moment would make audits rarer.
+        """
         return min(*self._costs_s, *self._wide_costs_s) if len(self._wide_costs_s) > 1 else 0.0
 
     @property
     def setup_s(self) -> float:
-        """What any scrub range costs, however narrow: walking the state, or waiting for a
-        device."""
+        """The fixed cost of any scrub range: walking the state, or waiting for a device."""
         return min(self._setups_s) if len(self._setups_s) > 1 else 0.0
 
     def published(self, capture: Capture, scrub_range: ScrubRange) -> bool:
-        """Says whether it has begun to hash. A cheap hash waits for the gradient, and so also
-        covers the time spent computing it."""
+        """Starts an expensive hash in the background, and returns whether it did.
+
+        A cheap hash waits for the gradient, so that it also catches a flip during that computation.
+        """
         now = time.monotonic()
         took_s, self._published_at = now - self._published_at, now
-        # A step counts by its length, so the quick ones of a replay do not make a hash seem dear.
+        # Steps are weighted by their length, or a replay's quick ones would make hashes seem slow.
         self._step_s = max(took_s, self._step_s - took_s)
         dear = min(self._costs_s, default=0.0) > AUDIT_SHARE * self._step_s
         if early := bool(scrub_range.width) and (dear or scrub_range != EVERYTHING):
@@ -73,7 +80,9 @@ class Hasher:
         return (running and running.result()) or self._hash(state.capture(), scrub_range)
 
     def seal(self, state: State) -> bytes:
-        """Empty if hashing at every step would be dear, or would have to wait for a device."""
+        """Returns the state's root, or b"" if hashing in every step is too slow or needs a
+        device.
+        """
         if min(self._costs_s, default=math.inf) > SEAL_SHARE * self._step_s:
             return b""
         capture = state.capture()
@@ -89,7 +98,7 @@ class Hasher:
         self._background.shutdown()
 
     def _hash_beside(self, capture: Capture, scrub_range: ScrubRange) -> bytes:
-        """Empty if the loop had other values in the state meanwhile."""
+        """Hashes in the background. Returns b"" if the loop had swapped other weights in."""
         root = b"" if is_swapped(capture) else self._hash(capture, scrub_range)
         return b"" if is_swapped(capture) else root
 
@@ -126,7 +135,7 @@ class _Taken:
         return self._store
 
     def root_of(self, scrub_range: ScrubRange) -> bytes:
-        """It covers the layout and the plain values too."""
+        """Hashes a scrub range, together with the layout and the plain values."""
         places, _, size = self._whole
         wanted = [Range(places, start, stop - start) for start, stop in ranges(scrub_range, size)]
         threads = min(

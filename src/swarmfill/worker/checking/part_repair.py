@@ -28,12 +28,14 @@ class PartRepair:
     def __init__(self, check: SelfCheck) -> None:
         self._check = check
         self._fetched: dict[int, Fetched] = {}
-        """By part group: the copies that wait in spare memory until the root of their step is
-        known."""
+        """The fetched copies, by part group. Each waits until its step's root is known."""
         self._failures = 0
 
     def repair(self, step: int, table: Table, may_fetch: bool) -> _Flow[bool]:
-        """Whether it has replaced any part. Without `may_fetch`, it waits for nobody."""
+        """Repairs damaged parts, and returns whether any was replaced.
+
+        Without `may_fetch`, it uses only the copies that it already has.
+        """
         replaced = False
         for damage in self._check.damage:
             root = right_root(damage, table)
@@ -48,7 +50,7 @@ class PartRepair:
         return replaced
 
     def _fetch(self, damage: effects.Damage, root: bytes, step: int) -> _Flow[None]:
-        """Until a copy has that root or cannot be judged yet, or nobody is left to ask."""
+        """Fetches until a copy has `root` or cannot be judged yet, or no donor is left."""
         part_group, avoided = damage.part_group, frozenset[str]()
 
         def has_useful_copy() -> bool:
@@ -66,7 +68,8 @@ class PartRepair:
                 )
             except JoinRefused as refusal:
                 self._failures += 1
-                if self._failures.bit_count() == 1:  # It may go on for days.
+                # Failures may go on for days, so log ever fewer.
+                if self._failures.bit_count() == 1:
                     log.warning("Could not repair %s yet: %s.", damage.label, refusal.reason)
                 return
             avoided |= self._fetched[part_group].sources

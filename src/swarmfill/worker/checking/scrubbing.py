@@ -1,5 +1,4 @@
-"""A worker's part in the checks that roll: its root of each step's scrub range, against the
-group's."""
+"""Compares this worker's root of each step's scrub range with the group's."""
 
 from __future__ import annotations
 
@@ -12,7 +11,10 @@ from swarmfill.worker.checking.verification import VerificationStatus
 
 
 class Scrubbing:
-    """It begins anew whenever the state does not come from the step before."""
+    """Tracks one pass over the state.
+
+    It begins anew whenever the state is not the last step's successor.
+    """
 
     def __init__(self, verification: VerificationStatus) -> None:
         self._verification = verification
@@ -21,7 +23,7 @@ class Scrubbing:
         self._since = self._covered = 0
         """The step from which every scrub range has matched, and their widths together."""
         self._is_proof = False
-        """At that step, the state had been through an update that was not skipped."""
+        """Whether `apply` had really run by that step, so that a match proves it right."""
 
     def stepped(self, stepped: Stepped) -> None:
         self.scrub_range, self.peak_limit, self._root = stepped.scrub_range, stepped.peak_limit, b""
@@ -37,7 +39,10 @@ class Scrubbing:
     def compare(
         self, step: int, root: bytes, applied: bool, trained: bool
     ) -> Generator[effects.Effect, Any, None]:
-        """Scrub ranges that cover the state are as good as an audit of the first one's step."""
+        """Compares this step's scrub range with the group's `root`.
+
+        A full pass of matching ranges counts as an audit of the step at which it began.
+        """
         if self.scrub_range.width and (yield from self.root()) != root:
             self._verification.disputes = True
         if self._verification.disputes or not (self.scrub_range.width and applied):

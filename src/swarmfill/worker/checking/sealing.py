@@ -1,4 +1,6 @@
-"""Seals a guarded state part group by part group, in the trainer's process."""
+"""Seals each part group of a guarded state: hashes it when it is written, to detect damage
+later.
+"""
 
 from __future__ import annotations
 
@@ -25,11 +27,14 @@ class Remains(NamedTuple):
     step: int
     capture: Capture
     damaged: Callable[[], dict[str, int]]
-    """Reads it all, and names the tensors that are no longer so, with their versions."""
+    """Reads the state, and returns the version of each tensor whose part group fails its seal."""
 
 
 class Sealing:
-    """A guarded state is one that `touches_exactly`. It may bring its own `seals`."""
+    """The seals of a guarded state, which is one that declares exactly what each update writes.
+
+    Such a state has `touches_exactly`, and may bring its own `seals`.
+    """
 
     def __init__(self, state: State, versioning: Versioning, pulls: Pulls) -> None:
         self.seals: Seals = getattr(state, "seals", None) or Seals()
@@ -39,7 +44,7 @@ class Sealing:
         self._overwritten: Remains | None = None
         self.seals.bind(self._part_groups)
         self.put_back: Callable[[], None] = self.seals.clear
-        """For when the copy that was taken before a load has been put back."""
+        """Restores the old seals, once the backup from before a load has been put back."""
 
     def before_load(self, copied: bool) -> None:
         if copied:
@@ -87,7 +92,7 @@ class Sealing:
             )
 
     def remains(self) -> Remains | None:
-        """Of a damaged state, if there is one. A repair may have overwritten some of it."""
+        """Returns what is left of a damaged state, or None. A repair may have overwritten some."""
         if not self.seals.roots:
             return self._overwritten
         return self._part_groups.remains(self.seals) if self.seals.broken else None
@@ -157,8 +162,10 @@ class _PartGroups:
         return self._homes[tensor]
 
     def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
-        """The common part group's hashes begin with that of the plain values, as its root has
-        them."""
+        """Returns each part group's block hashes.
+
+        The common group's begin with the hash of the plain values, which its root covers too.
+        """
         hashes = (
             Hashing(self._division, self._store, b"", part_groups).hashes() if part_groups else {}
         )

@@ -30,21 +30,24 @@ _ACCEPTED = (
 class SelfCheck:
     def __init__(self) -> None:
         self.root = self._seal = b""
-        """Of this step: as it was last hashed, and as it was first."""
+        """This step's latest root, and its first one, which is the seal."""
         self.parts: dict[int, bytes] = {}
         self.damage: tuple[effects.Damage, ...] = ()
-        """As `Sealed` has them."""
+        """`parts` and `damage` are those of the latest `effects.Sealed`."""
         self.is_sealed = False
-        """It can be checked again at any moment, at little cost."""
+        """Whether the state can be checked again at any moment, at little cost."""
         self.is_due = False
-        """It is sealed, and no audit result on this step has had it checked."""
+        """Whether the state is sealed, and no audit result has yet had it checked at this step."""
         self.is_beside = False
         """This step is being hashed beside the computing of its gradient."""
         self._early = False
-        """Its first root is from just after `apply`."""
+        """Whether the seal was taken just after `apply`."""
         self._applied = self._spoiled = self._lent = False
         self._restless = False
-        """The run has gone on from a change of its, so the next may well be the program's too."""
+        """Whether the run has accepted a change outside `apply`.
+
+        The next such change is then likely to be the program's too.
+        """
 
     @property
     def broken(self) -> tuple[str, ...]:
@@ -53,13 +56,16 @@ class SelfCheck:
 
     @property
     def needs_parts(self) -> bool:
-        """It is damaged, and copies of some parts would repair it. Every update reads the plain
-        values, so damage to those may have spread, and calls for a pull of the state."""
+        """Whether the state has damage that copies of some parts would repair.
+
+        Damage to the plain values needs a pull instead, since every update reads them and may have
+        spread it.
+        """
         return bool(self.damage) and all(each.part_group != COMMON for each in self.damage)
 
     @property
     def changed(self) -> bool:
-        """With no update, at this step or since it was last found right."""
+        """Whether the state has changed with no update, since it was last found right."""
         return self._spoiled or bool(self.broken) or (self._moved and not self._restless)
 
     @property
@@ -82,7 +88,7 @@ class SelfCheck:
         self._lent = True
 
     def loaded(self) -> None:
-        """It is another state from now on."""
+        """Notes that a load has replaced the state."""
         self._forget()
         self.parts, self.damage = {}, ()
         self._applied = self._spoiled = self._lent = False
@@ -94,7 +100,10 @@ class SelfCheck:
             self._applied = self._spoiled = False
 
     def applied(self, seal: bool) -> _Flow[None]:
-        """Whatever is computed from a changed state is no vote either."""
+        """Notes an update, and seals its result.
+
+        If the state had changed, the result is suspect too, and has no vote.
+        """
         self._spoiled = self.changed
         self._forget()
         self._applied = True
@@ -112,7 +121,7 @@ class SelfCheck:
         self._early |= self._applied and not self.root
 
     def accepted(self, step: int) -> None:
-        """An audit result has logged the root that it has now."""
+        """Notes that an audit has logged the state's present root as the right one."""
         if self.changed:
             log.warning(_ACCEPTED, step)
             self._restless |= not self._spoiled
@@ -121,7 +130,7 @@ class SelfCheck:
     # Hashing it.
 
     def seal(self, parts_only: bool = False) -> _Flow[None]:
-        """After a load. With `parts_only`, any other state than a guarded one is left unsealed."""
+        """Seals the state after a load. With `parts_only`, only a guarded state is sealed."""
         if not self.is_sealed and (sealed := (yield effects.Seal(parts_only))):
             self._take_seal(sealed)
 
@@ -137,7 +146,7 @@ class SelfCheck:
         return self.root
 
     def whole_root(self, again: bool = True) -> _Flow[bytes]:
-        """The root that a pull compares. Only for a guarded state is it another."""
+        """The root that a pull compares. It differs from `hash` only for a guarded state."""
         yield from self.seal(parts_only=True)  # First, so that this hash vouches for the seals too.
         root: bytes = (yield effects.Hash()) if self.parts else (yield from self.hash(again))
         return root

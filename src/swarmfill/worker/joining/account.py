@@ -27,7 +27,7 @@ class JoinAccount:
         return now
 
     def begin_pull(self) -> None:
-        """Whatever an earlier pull received is now waste."""
+        """Begins another pull. Whatever an earlier one received now counts as waste."""
         self._phases.pop("admit", None)
         if total := self._total:
             self._retries, self._wire_bytes = total.retries + 1, total.wire_bytes

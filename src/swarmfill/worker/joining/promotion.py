@@ -36,9 +36,10 @@ class AfterPromotion:
 
 
 class PromotionSignal:
-    """Made before the join, since the signal would otherwise kill the process during it.
+    """Turns SIGUSR1 into a promotion.
 
-    Before and after, the signal is the program's: Slurm warns with it.
+    It is set up before the join, since the signal would otherwise kill the process. Before and
+    after, the signal is left to the program, since Slurm uses it as a warning.
     """
 
     def __init__(self) -> None:
@@ -52,7 +53,10 @@ class PromotionSignal:
             promote()
 
     def release(self) -> None:
-        """With no handler of the program's, a promotion that comes twice must not kill a member."""
+        """Restores the program's handler.
+
+        If it had none, ours stays, so that a second SIGUSR1 does not kill a member.
+        """
         self._released, self._promote = True, None
         ours = _on_main_thread() and signal.getsignal(signal.SIGUSR1) == self._handle
         if ours and self._former not in (None, signal.SIG_DFL):
@@ -62,5 +66,6 @@ class PromotionSignal:
         self._asked = True
         if promote := self._promote:
             promote()
-        elif self._released and callable(self._former):  # Another thread could not put it back.
+        # `release` ran on a thread that cannot set handlers.
+        elif self._released and callable(self._former):
             self._former(number, frame)

@@ -17,7 +17,7 @@ _REPAIR_DONORS = 8
 
 
 class Pullers:
-    """The `dialer` has links that were opened early, and is for the first pull."""
+    """Opens pullers. The first one takes over `dialer`, whose links were opened early."""
 
     def __init__(
         self, config: Config, credentials: Credentials, sidecar: Launcher, dialer: Dialer | None
@@ -40,7 +40,7 @@ class Pullers:
         return neighbors
 
     def holders(self) -> Sequence[str]:
-        """One part may come from a worker that is no member, too."""
+        """Returns the workers to ask for a single part. They need not be members."""
         if not (holders := self._sidecar.members(learners=True)):
             raise JoinRefused("there is no other worker")
         return holders[:_REPAIR_DONORS]
@@ -69,7 +69,7 @@ class Pullers:
         return self.current
 
     def open_asker(self, run: bytes | None) -> Puller:
-        """One that only asks for descriptions, on any thread. The caller closes it."""
+        """Opens a puller that only asks for descriptions, on any thread. The caller closes it."""
         self._credentials.renew()
         return Puller(self._credentials, self.donors(run, ())[:2], run=run)
 

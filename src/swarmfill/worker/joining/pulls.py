@@ -26,10 +26,9 @@ class Pulls:
         self._versioning = versioning
         self._account, self._setbacks = account, Setbacks(unparted)
         self.parts = 1
-        """How many the last pull rolled."""
+        """How many parts the last pull had. 1 if it took the state whole."""
         self.hashes: dict[int, bytes] = {}
-        """By part group: the block hashes that the last pull verified, so that none is taken
-        twice."""
+        """The block hashes that the last pull verified, by part group, for the seals to reuse."""
         self._rolling: Drive[Rolling] | None = None
         self.spares: dict[int, SpareTarget] = {}
         """By part group: the copies that have been fetched to replace damaged ones."""

@@ -23,7 +23,7 @@ from swarmfill.transfer.fetch.witness import Describing
 
 _SHARE_OF_AGE = 1 / 8
 _LEAST_S, _MOST_S, _MOST_IF_SAME_S = 0.2, 10.0, 600.0
-"""Between fetches. Most states have nothing seeded, and are asked ever more seldom."""
+"""The limits on the time between fetches. The last is for states with nothing seeded to fetch."""
 _BYTES_PER_S = 1e6
 """A description holds the plain values too, which may be large."""
 _PATIENCE_S = 60.0
@@ -31,7 +31,11 @@ _PATIENCE_S = 60.0
 
 @runtime_checkable
 class Reseedable(Protocol):
-    """A description's `seeded` may also say how the tensors lie, which holds for one step only."""
+    """A state whose seeded values can be replaced alone.
+
+    A description's `seeded` may also record the tensors' layout in memory, which is valid for one
+    step only.
+    """
 
     def copy_seeded(self) -> bytes:
         """Any bytes that change when the seeded state does."""
@@ -71,7 +75,7 @@ class Reseeder:
         """The standby's own seeded state, as it was last handed to the program."""
         self._chosen = False
         self.fetched = b""
-        """A proven member's, if that differs from the standby's own."""
+        """A proven member's seeded state, if that differs from the standby's own."""
 
     def over(self, state: State, capture: Capture, step: int) -> Capture:
         """What to serve of this step. It never waits."""
@@ -109,7 +113,7 @@ class Reseeder:
         return bool(self.fetched) and not self._chosen
 
     def close(self) -> None:
-        """The state has been loaded anew, or is being trained."""
+        """Forgets what was fetched, once the state has been loaded anew or is being trained."""
         self._hang_up()
         self.fetched, self._last, self._chosen, self._began = b"", None, False, 0.0
 

@@ -16,9 +16,9 @@ class Versioning(Tracker):
         self.declared = self._parts is not None
         """The state says what each update touches."""
         self.exact = self.declared and bool(getattr(state, "touches_exactly", False))
-        """The claim is the library's own, so a part group's hashes last as long as its version."""
+        """Whether that comes from the library itself, so hashes can be kept for each version."""
         self.division: Division | None = None
-        """Of a state that is `declared`, as it was last seen."""
+        """The state's division into part groups, as last seen. None unless it is `declared`."""
 
     def touched(self, state: State, update: Update) -> frozenset[int] | None:
         """The part groups that the update will write, with the common one. None for all."""

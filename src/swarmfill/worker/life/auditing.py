@@ -16,7 +16,7 @@ log = logging.getLogger(__package__)
 
 _SUCCESSOR_S = 5.0
 UNHEARD_STEPS, _UNHEARD_S = 10, 10.0
-"""A proposer that hears of a dispute holds an audit within two."""
+"""How long a dispute may go unheard. A leader that hears of one holds an audit within two steps."""
 UNHEARD = (
     "its state differs from a proven member's, and the group trains on without hearing of that, "
     "as when the proposer cannot be reached from here"
@@ -60,8 +60,11 @@ class Auditing:
         yield effects.Withhold(life.step)
 
     def repair_parts(self, may_fetch: bool = True) -> Flow[bool]:
-        """Whether it has replaced any. It comes before the group hears of the damage, since a step
-        at which everybody reports damage stops the run."""
+        """Repairs damaged parts, and returns whether any was replaced.
+
+        It runs before the group hears of the damage, since a step at which every worker reports
+        damage stops the run.
+        """
         life = self._life
         if not (life.is_verified and life.check.needs_parts):
             return False
@@ -77,7 +80,11 @@ class Auditing:
 
     @property
     def _root_report(self) -> events.RootReport:
-        """Until a standing says on whose word it was copied, its root could pass for a second."""
+        """This worker's report.
+
+        It has no root until a standing says whom the state was copied from, or the copy could pass
+        for an independent vote.
+        """
         life = self._life
         own, root = life.verification, life.check.root if life.standing else b""
         parts = life.check.parts if root else {}
@@ -88,13 +95,16 @@ class Auditing:
         yield effects.Tell(self._life.last_report)
 
     def answer_audit(self) -> Flow[None]:
-        """Without a rank, a worker gives its root by itself. A join hashes no more than it must."""
+        """Reports the root of a worker that has no rank, and so no gradient to send it with.
+
+        A joiner hashes for this only if it must.
+        """
         life = self._life
         standing = life.standing
         if not (standing and life.is_verified) or standing.step > life.step:
             return
         if not standing.audited:
-            # An audit that has waited for it in vain is held again only once it has moved on.
+            # An audit that timed out on this worker is repeated only once it reports a later step.
             told = life.last_report
             if standing.rank is None and told and told.disputes and told.step < life.step:
                 yield from self.report_root()
@@ -117,18 +127,19 @@ class Auditing:
     def take_audit_result(self, audit_result: events.AuditResult) -> Flow[None]:
         life = self._life
         step = audit_result.step
-        if life.is_joining:  # It has few tries, so the misbuilt cannot excuse each other for ever.
+        # A joiner has few tries, so misconfigured ones cannot excuse each other for ever.
+        if life.is_joining:
             life.verification.heard(audit_result)
         if not life.is_verified or step != life.step:
             return
         told = life.last_report
         if life.is_joining and not (told and told.root and told.step == step):
-            # It has not heard this worker, so it can name only an earlier one of the same name.
+            # The audit had no root from this worker, so the name in it is an earlier incarnation's.
             audit_result = msgspec.structs.replace(audit_result, against=(), outvoted=())
         disputed = life.verification.disputes
         yield from self.inspect() if life.check.is_sealed else life.check.hash()
         yield from self.repair_parts(may_fetch=False)
-        if life.check.needs_parts:  # It follows on, and fetches them when it has caught up.
+        if life.check.needs_parts:  # The parts are fetched once the worker has caught up.
             return
         if life.check.root == audit_result.root:
             life.check.accepted(step)
@@ -160,7 +171,10 @@ class Auditing:
         return life.verification.remedy(audit_result, life.rank is not None, missed)
 
     def _await_successor(self) -> Flow[bool]:
-        """It holds the only seat and a changed state, so it lets in whoever has the right one."""
+        """Waits for another worker to take over, and returns whether one did.
+
+        This worker is the only proven member, and its state has changed.
+        """
 
         def has_successor() -> bool:
             return not (latest := self._life.latest_standing) or not latest.needed
@@ -210,7 +224,10 @@ class Auditing:
         yield effects.Rescue(_PARTED.format(step=stepped.step, names=names))
 
     def _dissent(self, stepped: events.Stepped, root: bytes) -> Flow[None]:
-        """Only from several: one worker's other state is a flipped bit, which an audit repairs."""
+        """Reports that several workers trained on another state than this one.
+
+        A single worker that differs is taken for a flipped bit, which an audit repairs.
+        """
         life, named = self._life, stepped.contributors[: events.MAX_NAMED]
         is_senior = self._is_senior_to(stepped)
         yield effects.Tell(events.Dissent(life.name, life.step, root, named, is_senior))
@@ -232,7 +249,7 @@ class Auditing:
             raise Reload(UNHEARD)
 
     def compare_scrub_range(self, stepped: events.Stepped) -> Flow[None]:
-        """Whoever differs asks for an audit. A join hashes no more than it must."""
+        """Compares the step's scrub range, and asks for an audit if it differs. Joiners skip it."""
         life = self._life
         own = life.verification
         if life.is_joining or not life.is_verified:

@@ -25,7 +25,7 @@ class Following:
         self._auditing = auditing
 
     def until(self, done: Callable[[], bool], patience_s: float | None = None) -> Flow[None]:
-        """A standing that belongs to the next step counts only once that step is applied."""
+        """Takes news until `done()`. A standing for the next step counts once that is applied."""
         life = self._life
         while not done() or (life.standing and life.standing.step > life.step):
             if not life.news:

@@ -6,7 +6,7 @@ import enum
 class Phase(enum.Enum):
     NEW = enum.auto()
     JOINING = enum.auto()
-    """It has nothing to lose yet, so it gives up after a few pulls."""
+    """A joiner has nothing to lose yet, so it gives up after a few pulls."""
     LEARNER = enum.auto()
     """A standby has a verified state, and its program has yet to call `wait`."""
     STANDBY = enum.auto()

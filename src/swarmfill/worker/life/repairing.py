@@ -18,7 +18,7 @@ from swarmfill.worker.life.state import Flow, LifeState, Reload
 log = logging.getLogger(__package__)
 
 _ASIDE_S, _MOST_ASIDE_S = 5.0, 60.0
-"""The pause between two tests of a slow link doubles from the one to the other."""
+"""The first and the longest pause between two tests of a slow link. It doubles each time."""
 _TEST_BACKLOG_BYTES = 128 << 20
 _STANDS_ASIDE = (
     "This worker's links cannot carry the group's updates, so it stands aside. It tests them now "
@@ -108,7 +108,7 @@ class Repairing:
         return kept is not None
 
     def _starts_recovered_run(self) -> bool:
-        """An operator has recovered the run from the old state that this worker offers."""
+        """Whether an operator has recovered the run from the old state that this worker offers."""
         life = self._life
         copy = life.custody.offered
         for place, news in enumerate(life.news):
@@ -123,10 +123,13 @@ class Repairing:
         return False
 
     def _rejoin(self, sources: tuple[str, ...]) -> Flow[None]:
-        """Keeps its copy, which a pull from the one member of a new run would put at risk."""
+        """Follows a recovered run without a pull.
+
+        A pull from the run's only member would put this worker's copy at risk.
+        """
         life = self._life
         life.verified_step, life.standing, life.sources = None, None, sources
-        # What its `apply` has made since its last load still proves that, once it has matched.
+        # Keep the last load's step, so that a match also proves the `apply` that has run since.
         loaded_step = min(life.loaded.step, life.step) if life.loaded else life.step
         life.loaded, life.is_verified = effects.Loaded(life.run or b"", loaded_step, None), True
         life.verification.copied(life.step)

@@ -41,7 +41,7 @@ class Reload(Exception):
         self.intact = False
         """It was outvoted at its own step, and so may well be right but for one part."""
         self.shared = False
-        """So was the one proven member that it had copied."""
+        """Whether the proven member that this worker had copied was outvoted too."""
         self.hopeless = bool(behind and behind.hopeless)
         self.has_slow_links = bool(
             behind and behind.hopeless and behind.sources and not behind.member
@@ -63,7 +63,7 @@ class LifeState:
         self.phase = Phase.NEW
         self.is_promoted = False
         self.elders: tuple[str, ...] | None = None
-        """As `Standing` had them when it last had a rank."""
+        """The standing's `elders`, from when this worker last had a rank."""
         self.repair_step = 0
         """Its step when it last had to catch up."""
         self.trained_step = 0
@@ -83,7 +83,7 @@ class LifeState:
         self.is_cleared = False
         """It passed a rolling check or an audit, so that an update needs no check of its own."""
         self.has_one_witness = False
-        """Its copy rests on one proven member's word, and no second has been asked."""
+        """Whether only one proven member has confirmed this copy, and no second was asked."""
         self.check = SelfCheck()
         self.part_repair = PartRepair(self.check)
         self.verification = verification.VerificationStatus(name, self.check)
@@ -170,7 +170,10 @@ class LifeState:
             yield from self.custody.discard()
 
     def require_run(self) -> None:
-        """A worker that is being repaired takes no news, and would wait for donors for ever."""
+        """Raises if the run has split or been handed over.
+
+        A worker under repair acts on no news, and would otherwise wait for donors for ever.
+        """
         if (standing := self.latest_standing) and standing.split:
             raise verification.split(standing.split)
         if standing and standing.handover and standing.handover.stage is events.Stage.ENDED:
@@ -179,12 +182,12 @@ class LifeState:
             )
 
     def listen(self, done: Callable[[], bool], end: float) -> Flow[None]:
-        """Gathers news until `end` at the latest, and takes none."""
+        """Queues news until `done()` or the time `end`, without acting on it."""
         while not done() and (left_s := end - (yield effects.Clock())) > 0:
             self.news += yield effects.Receive(left_s)
 
     def forget_news(self) -> None:
-        """The group's news is of a state that is given up. A promotion still holds."""
+        """Drops the news about a state that is being given up, but remembers a promotion."""
         self.is_promoted |= any(isinstance(news, effects.Promoted) for news in self.news)
         self.news.clear()
         self.scrubbing, self.dispute, self.table = Scrubbing(self.verification), None, Table()

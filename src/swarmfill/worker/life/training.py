@@ -29,7 +29,7 @@ class Training:
         self._repairing = repairing
 
     def commit(self, contribution: events.Contribute) -> Flow[Commit | events.Rejected]:
-        """Ends as a ranked member that holds every update that has arrived."""
+        """Contributes, and returns once this is a ranked member with every update applied."""
         life = self._life
         pulls = self._begin_call()
         yield from self._as_member(self._contribute(contribution))
@@ -40,9 +40,9 @@ class Training:
         return outcome if isinstance(outcome, events.Rejected) and life.pulls == pulls else result
 
     def poll(self) -> Flow[Commit | None]:
-        """Ends with every update that has arrived. None if nothing changed.
+        """Applies every update that has arrived. Returns None if nothing changed.
 
-        One that was dropped only asks to come back. As with a standby, audits keep it verified.
+        A dropped worker only asks to come back. As with a standby, audits keep it verified.
         """
         life = self._life
         before, pulls, was_member = self._place, self._begin_call(), life.member
@@ -83,7 +83,7 @@ class Training:
             yield from self._repairing.come_back(None, admit=True)
 
     def _contribute(self, contribution: events.Contribute) -> Flow[None]:
-        """Only for the step and the share of the data that it was computed for."""
+        """Sends the gradient, if the step and the rank are still those it was computed for."""
         life = self._life
         run, rank, fate = life.run, life.rank, life.fate
         computed_for = run, rank, contribution.step, life.pulls
@@ -97,7 +97,7 @@ class Training:
                 return not answered() and life.is_audited != asked
 
             asked: bool | None = None
-            while asked is None or recalled():  # It goes again whenever an audit is called.
+            while asked is None or recalled():  # It is sent again if an audit is called.
                 asked = yield from self._send(contribution)
                 yield from self._following.until(lambda: answered() or recalled())
             fate.sent &= life.run == run
@@ -111,7 +111,7 @@ class Training:
             fate.setback = "this worker's rank, and so its share of the data, has changed"
 
     def _send(self, contribution: events.Contribute) -> Flow[bool]:
-        """Says whether its root answers an audit."""
+        """Sends the gradient with the state's roots. Returns whether this step is audited."""
         life = self._life
         if life.verification.is_overruled and life.standing and life.standing.sole_proven_member:
             raise self._auditing.require_repair(life.step)  # Too few are left to outvote it again.

@@ -40,9 +40,10 @@ class Waiting:
         yield effects.Reseed()
 
     def _keep_vote(self) -> Flow[None]:
-        """A stable standby is a member with no rank. It is no founding member, so it waits.
+        """Becomes a member with no rank, once the run has started.
 
-        Any other holder becomes such a member only when the group has no other copy.
+        A stable standby always does, so that it can vote. Any other holder does so only when the
+        group has no other copy.
         """
         life = self._life
 

@@ -40,7 +40,9 @@ _LAST_SPARE_BYTES = 32 << 20
 _PIECE_BYTES = 16 << 20
 _THREADS = 4
 _MADV_WIPEONFORK = 18
-"""Or a data loader that is forked meanwhile would hold the memory for good. Python lacks it."""
+"""Keeps a data loader that is forked meanwhile from holding the memory. Python has no name for
+it.
+"""
 _FOLDERS = ("/tmp", "/var/tmp", ".")
 
 
@@ -56,7 +58,7 @@ class Backup:
         self._wanted = True
 
     def before_write(self, state: State) -> None:
-        """With no room it refuses the pull, so the worker offers its old state and tries again."""
+        """Makes the copy. With no room it raises `JoinRefused`, so the old state stays on offer."""
         if not self._wanted or self._copy:
             return
         try:
@@ -144,7 +146,10 @@ class _Copy:
                 os.ftruncate(self._file.fileno(), 0)  # A forked data loader may hold it open.
 
     def _write(self, file: BufferedRandom, store: Store, chunk: Range) -> None:
-        """Pages that wait to be written count as memory, and a write may fail only then."""
+        """Writes a chunk and syncs it.
+
+        Dirty pages count as memory, and an error may show only at the sync.
+        """
         for piece, buffer in _buffered(chunk):
             store.scan([piece], [buffer]).run(1)
             file.write(buffer)
@@ -160,7 +165,7 @@ def _cut(whole: Range, most_bytes: int) -> Iterator[Range]:
 
 
 def _buffered(chunk: Range) -> Iterator[tuple[Range, memoryview]]:
-    """Its pieces, each with the same small buffer."""
+    """Yields the chunk's pieces, each with the same small buffer."""
     buffer = memoryview(bytearray(min(chunk.size, _PIECE_BYTES)))
     return ((piece, buffer[: piece.size]) for piece in _cut(chunk, _PIECE_BYTES))
 
@@ -179,7 +184,7 @@ def _allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
 
 
 def new_folder(size: int, prefix: str) -> Path:
-    """Makes a private one where a repair's copy of that size would go."""
+    """Makes a private folder on the first disk that has room for `size` bytes."""
     return _on_first_disk(size, lambda disk: Path(tempfile.mkdtemp("", prefix, disk.resolve())))
 
 

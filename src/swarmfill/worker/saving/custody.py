@@ -15,7 +15,7 @@ class Copy(NamedTuple):
     run: bytes
     step: int
     compared: bool = True
-    """False while one from before a recovery replays the new run, on the strength of its step."""
+    """False while a copy from before a recovery replays the new run, and has yet to match it."""
 
 
 class Custody:
@@ -30,7 +30,7 @@ class Custody:
         self._keeping = False
 
     def keep(self, trusted: bool) -> _Flow:
-        """Every source may die during the pull, and the old state would then have been the last."""
+        """Sets the state aside before a pull, in case every donor dies during it."""
         if self.offered:
             yield from self.discard()
         if not self._keeping and (trusted or self.offered):

@@ -94,7 +94,10 @@ def _write(
 
 
 def _thin_out(latest: Path, prefix: str) -> None:
-    """The first file shows the dispute as it began, and may hold a state that has since lost."""
+    """Deletes a series' files but for the first and the latest.
+
+    The first shows the dispute as it began, and may hold a state that has since lost.
+    """
     files = [
         file
         for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
@@ -120,13 +123,13 @@ class Rescue:
         self._saver, self._notice, self._standing = saver, heard, standing
         self._lock = threading.Lock()
         self._files: dict[str, Path] = {}
-        """By the reason for which each was written."""
+        """The rescue files, by the reason for which each was written."""
         self._run: bytes | None = None
         self._has_seen_death = self._closed = False
         self.samplers: Callable[[], Iterable[Sampler]] = tuple
-        """Gives those that deal this worker's batches."""
+        """Returns the samplers that assign this worker's batches."""
         self._covers_suspects = False
-        """The file was written for the coming batch, or for the first in its row of suspects."""
+        """Whether the file was written just before the present series of suspect batches."""
         self._retry_at = -math.inf
         self._ended_well: bool | None = None
         self._waiting_since: float | None = None
@@ -151,7 +154,7 @@ class Rescue:
         if not (standing.member and standing.members == 1):
             self._covers_suspects = False
             return _ALONE in self._files and standing.members > 1
-        # A suspect waits for the end of its epoch, by when the first file may be days old.
+        # A suspect batch is retried at the end of its epoch, when the file may be days old.
         faces_suspect = self._faces_suspect()
         self._covers_suspects &= faces_suspect
         is_stale = faces_suspect and not self._covers_suspects
@@ -159,7 +162,10 @@ class Rescue:
         return (is_stale or is_missing) and time.monotonic() >= self._retry_at
 
     def review(self) -> None:
-        """Comes before the program gets its next batch, which may be the one that ends it."""
+        """Writes or deletes the rescue file.
+
+        It runs before the program gets its next batch, which may be the one that kills it.
+        """
         with self._lock:
             if self._closed or not self.is_due:
                 return

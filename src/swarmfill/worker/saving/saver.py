@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _WAIT_S = 60.0
-"""For another thread's `apply` or repair."""
+"""How long a save waits for another thread's `apply` or repair."""
 _REPLACED = "this state is from before a recovery, which may have rejected it"
 _UNCOMPARED = "this state was replayed from before a recovery, and no member has confirmed it yet"
 

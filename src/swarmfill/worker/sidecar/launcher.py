@@ -37,9 +37,9 @@ _NEWS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToTrainer)
 _FAREWELL_S = 0.2
 _EXIT_S = 10.0
 _HOLD_S = 20.0
-"""A pull is then let go for a moment, since only it can tell that all its donors have died."""
+"""The longest that a pull is held back. It then runs briefly, to notice if its donors have died."""
 _leaving: dict[int, threading.Thread] = {}
-"""By port, what waits for an earlier worker's sidecar that is still handing over a step."""
+"""By port, the thread that waits for an earlier sidecar that is still handing over a step."""
 
 
 class Launcher:
@@ -58,7 +58,7 @@ class Launcher:
         self._follows = 0
         self._lingered_at = 0.0
         self._parted = threading.Event()
-        """The sidecar has ended, or stays on to hand over the last step."""
+        """Set when the sidecar has ended, or stays on only to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
         if leaving := _leaving.pop(addresses.parse(config.listen)[1], None):
@@ -119,14 +119,16 @@ class Launcher:
                 self._commands.sendall(payload, socket.MSG_NOSIGNAL)
 
     def announce_end(self, well: bool) -> None:
-        """A later farewell replaces it."""
+        """Tells the sidecar whether the program ended well. A later farewell replaces this."""
         self._send_parting(events.CLOSED if well else events.FAILED)
 
     def bid_farewell(self, parting: int) -> None:
         self._send_parting(parting)
 
     def _send_parting(self, parting: int) -> None:
-        """It never waits for another message, which a signal's handler may have cut into."""
+        """Sends a farewell if it can without blocking, since a signal may have interrupted a
+        send.
+        """
         if self._sending.acquire(timeout=_FAREWELL_S):
             try:
                 for head, _ in pipe.split(events.Farewell(parting), self._lender):
@@ -158,9 +160,9 @@ class Launcher:
         return found
 
     def make_room(self, wait: bool) -> events.Behind | None:
-        """Holds a pull while it crowds out the updates. Says early if they have stopped.
+        """Holds a pull back while it crowds out the updates. Returns `Behind` if they stopped.
 
-        One that receives nothing is not what holds them up, and has no need to `wait`.
+        A pull that receives nothing is not what holds them up, and has no need to `wait`.
         """
         if wait:
             self._uncrowded.wait(_HOLD_S)
@@ -175,7 +177,7 @@ class Launcher:
         return ()
 
     def interrupt(self) -> None:
-        """From any thread."""
+        """Leaves the group, and ends every wait with `WorkerClosed`. Safe from any thread."""
         self._fail(WorkerClosed("This worker was interrupted, and has left the group."))
 
     def close(self) -> None:
@@ -233,7 +235,7 @@ class Launcher:
 
     @contextlib.contextmanager
     def _guard(self, doing: str) -> Iterator[None]:
-        """A message that is lost or torn would leave the trainer waiting for good."""
+        """Fails the worker on any error, since a lost message would leave the trainer waiting."""
         try:
             yield
         except Exception as error:

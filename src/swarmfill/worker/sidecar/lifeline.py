@@ -24,7 +24,7 @@ PULSE_S = 1.0
 _MISSED_PULSES = 10
 _WARN_EVERY_PULSES = 60
 _MAX_CAUSE_CHARACTERS = 600
-"""Even escaped, the line then fits in one atomic write."""
+"""The limit on an error's text, so that even the escaped line fits in one atomic write."""
 
 
 class _LastWords(msgspec.Struct):
@@ -50,7 +50,8 @@ def closed(cause: str) -> WorkerClosed:
 async def pulse(descriptor: int) -> None:
     os.set_blocking(descriptor, False)
     while True:
-        with contextlib.suppress(BlockingIOError, BrokenPipeError):  # It is paused, or gone.
+        # The trainer is paused or gone.
+        with contextlib.suppress(BlockingIOError, BrokenPipeError):
             os.write(descriptor, b"\0")
         await asyncio.sleep(PULSE_S)
 

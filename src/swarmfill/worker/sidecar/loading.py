@@ -8,7 +8,7 @@ import sys
 
 RELAY, SERVICES = "swarmfill.worker.sidecar.relay", "swarmfill.worker.sidecar.services"
 _SWITCH_S = 0.0002
-"""The loop waits this long for the interpreter after each system call, and usually 25 times so."""
+"""The GIL's switch interval during an import. The loop waits that long after each system call."""
 _loaded: set[str] = set()
 
 

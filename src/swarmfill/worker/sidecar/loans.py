@@ -23,7 +23,7 @@ from swarmfill import _native, shortage
 from swarmfill.net import forks, frames
 
 _SPARE_TAKES = 4
-"""Memory that was passed over so often goes back to the system."""
+"""A free buffer that this many calls of `take` have not used goes back to the system."""
 
 
 Loan = tuple[int, int, tuple[int, ...]]
@@ -34,7 +34,7 @@ class _Buffer(msgspec.Struct, eq=False):
     number: int
     memory: mmap.mmap
     file: io.FileIO | None
-    """Until the borrower has been sent it."""
+    """The memory's file, which is kept until it has been sent to the borrower."""
     taken: int = 0
     user: Callable[[], object] = type(None)
     loans: int = 0
@@ -47,7 +47,7 @@ class _Buffer(msgspec.Struct, eq=False):
 
 
 class MemoryLender:
-    """The channel carries only the descriptors."""
+    """Allocates shared memory and lends it. The channel carries only the file descriptors."""
 
     def __init__(self, channel: socket.socket) -> None:
         self._channel = channel
@@ -81,7 +81,10 @@ class MemoryLender:
         return view
 
     def lend(self, payload: bytes | memoryview) -> Loan | None:
-        """None unless it is all of what a `take` gave. The borrower must be told every loan."""
+        """Lends a payload, or returns None unless it is all of what a `take` gave.
+
+        The borrower must be told of every loan.
+        """
         with self._lock:
             return self._lend(memoryview(payload))
 
@@ -131,7 +134,10 @@ class MemoryBorrower:
         self._known: dict[int, mmap.mmap] = {}
 
     def borrow(self, number: int, size_bytes: int, kept: tuple[int, ...]) -> memoryview:
-        """It goes back when its last view has gone. The lender has `kept` no other memory."""
+        """Returns a view of a loan, which ends when its last view has gone.
+
+        `kept` lists the buffers that the lender still has, so that the others can be unmapped.
+        """
         self._known = {each: memory for each, memory in self._known.items() if each in kept}
         if number not in self._known:
             self._known[number] = shortage.patiently(lambda: self._map_next(size_bytes))
@@ -178,13 +184,13 @@ def _give_back(memory: mmap.mmap, borrower_pid: int) -> None:
 
 def _watched(memory: mmap.mmap, size_bytes: int) -> memoryview:
     """Every view that is made from this one keeps its `obj` alive, which is new each time."""
-    import ctypes  # Not while a sidecar starts.
+    import ctypes  # Imported late, to keep the sidecar's start short.
 
     return memoryview((ctypes.c_ubyte * size_bytes).from_buffer(memory)).cast("B")
 
 
 def _discard(buffer: _Buffer) -> None:
-    """On a thread, since it takes a third of a second for each GB."""
+    """Frees a buffer on a thread, since that takes a third of a second for each GB."""
 
     def close() -> None:
         with contextlib.suppress(BufferError):  # Its last view is only just going.

@@ -19,7 +19,7 @@ _usual_import = builtins.__import__
 
 
 def install(patience_s: float, trainer_pid: int) -> None:
-    """Every wait ends once the trainer is gone."""
+    """Makes this process wait out shortages, for as long as its trainer lives."""
     shortage.PATIENCE_S = patience_s
     shortage.all_give_up_when(lambda: os.getppid() != trainer_pid)
     _native.wait_for_memory(patience_s, trainer_pid)
@@ -28,7 +28,7 @@ def install(patience_s: float, trainer_pid: int) -> None:
 
 
 def _end_as_orphan(trainer_pid: int) -> None:
-    """A stuck event loop would otherwise keep the port, and a sidecar ignores SIGTERM."""
+    """Exits a while after the trainer's death, or a stuck event loop would keep the port."""
     while os.getppid() == trainer_pid:
         time.sleep(1.0)
     time.sleep(ORPHAN_S)

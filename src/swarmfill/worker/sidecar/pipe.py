@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 
 class Prepare(events.Event, frozen=True):
-    """May come once, before `Start`."""
+    """Has the sidecar dial its neighbors early. It may come once, before `Start`."""
 
     credentials: str
     neighbors: tuple[str, ...]
@@ -48,7 +48,7 @@ class Figures(events.Event, frozen=True):
     values: dict[str, float]
     meters: Meters | None = None
     join: Join | None = None
-    """Only when it is new."""
+    """The join's figures, which are sent only when they are new."""
 
 
 class Trainers(events.Event, frozen=True):
@@ -71,7 +71,7 @@ class Addresses(events.Event, frozen=True):
 
 
 class Fingerprints(events.Event, frozen=True):
-    """Of each tensor and plain value at a step whose audit was split. It goes both ways."""
+    """The hash of each tensor and plain value, at a step whose roots differed. Sent both ways."""
 
     step: int
     digests: bytes
@@ -80,7 +80,7 @@ class Fingerprints(events.Event, frozen=True):
 
 
 class Revoked(events.Event, frozen=True):
-    """The sidecar has verified it. The trainer's checkpoints must carry it."""
+    """A revocation that the sidecar has verified. The trainer's checkpoints must carry it."""
 
     entry: Revocation
 

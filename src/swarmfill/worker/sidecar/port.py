@@ -22,7 +22,7 @@ _RETRY_S = 0.02
 
 
 def announce_leaving(port: int) -> None:
-    """Until this process ends. If it fails, a successor only does not wait."""
+    """Marks the port as about to be free. If this fails, a successor merely does not wait."""
     with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sign:
         sign.bind(_name(port))
         sign.detach()

@@ -35,7 +35,7 @@ _FIRST: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.Prepare | pi
 
 
 class _LogToTrainer(logging.Handler):
-    """Lines are dropped only while the trainer reads nothing, not while they follow an update."""
+    """Sends log lines to the trainer. They are dropped only if it has stopped reading."""
 
     def __init__(self, trainer: Channel) -> None:
         super().__init__()
@@ -52,7 +52,7 @@ class _LogToTrainer(logging.Handler):
 
 
 async def _await_command(commands: io.BufferedReader, trainer_pid: int) -> Any:
-    """One that was prepared may wait long. It loads meanwhile, and its lifeline goes on."""
+    """Waits for `Prepare` or `Start`, and imports the later stages meanwhile."""
     loop, readable = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(commands, readable.set)
     unloaded = [loading.SERVICES, loading.RELAY]

@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 _CANCEL_S = 1.0
 _JOIN_FIRST_S = 0.1
-"""Loading what serves others would slow an admission that is only a few short round trips away."""
+"""How long the services' import waits for the admission, which it would otherwise slow down."""
 _COMMANDS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToSidecar)
 
 
@@ -91,7 +91,7 @@ class Relay:
                 task.cancel()
 
     async def _serve_others(self) -> None:
-        """Until then, callers wait in the port's queue."""
+        """Starts serving joiners and operators. Until then, they wait in the port's queue."""
         if not loading.is_loaded(loading.SERVICES):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._admitted.wait(), _JOIN_FIRST_S)
@@ -119,15 +119,17 @@ class Relay:
         loop.call_soon_threadsafe(self._commands.put_nowait, failure)
 
     def _unhandled(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """One connection's error costs only that one. But a lack of memory has been waited for
-        in vain by now. It would return with each new connection, and no step would ever arrive."""
+        """Logs an error of the event loop, or ends the sidecar if it is a `MemoryError`.
+
+        That shortage has already been waited for in vain, and would recur with each new connection.
+        """
         if isinstance(error := context.get("exception"), MemoryError):
             self._commands.put_nowait(error)
         else:
             log.error("%s", context["message"], exc_info=error)
 
     async def _watch(self, trainer_pid: int) -> None:
-        """A trainer's forked children can hold the pipe open after its death."""
+        """Watches for the trainer's death, since its forked children can hold the pipe open."""
         while os.getppid() == trainer_pid:
             await asyncio.sleep(0.1)
         self._commands.put_nowait(None)
