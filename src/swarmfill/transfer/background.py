@@ -34,11 +34,11 @@ class Background:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
 
     def call(self, work: Callable[[], object]) -> None:
-        """Does not wait."""
+        """Schedules `work` on the loop, without waiting for it."""
         self._loop.call_soon_threadsafe(work)
 
     def close(self, after_s: float | None = None) -> None:
-        """Cancels what still runs: at once and waiting for that, or else after so long."""
+        """Cancels all tasks and waits for that. With `after_s`, only schedules it for later."""
         if not self._closed and self.owner.is_here:
             self._closed = True
             self.call(lambda: self._loop.call_later(after_s or 0.0, self._ending.set))
@@ -46,7 +46,7 @@ class Background:
                 self._thread.join()
 
     def _halt(self) -> None:
-        """A uvloop that wakes after the interpreter has ended crashes the process."""
+        """Stops the loop at exit, since a uvloop that wakes after that crashes the process."""
         if self.owner.is_here:
             with contextlib.suppress(RuntimeError):  # It has just closed by itself.
                 self.call(self._ending.set)

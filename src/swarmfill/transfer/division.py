@@ -29,7 +29,11 @@ WHOLE = 1
 """The one part group of a state that is taken whole."""
 MAX_COMMON_BYTES = 16 << 20
 _SHARD_COST_BYTES = 2048
-"""Each shard costs some Python, and the last one is a tail. Their sum is least at a square root."""
+"""A shard's fixed overhead, in bytes.
+
+Small shards cost more Python, and large ones leave a longer tail. The sum is least at the square
+root of this times the state's size.
+"""
 _MOST_SHARDS = 8192
 
 
@@ -39,15 +43,14 @@ def shard_bytes(state_bytes: int) -> int:
 
 
 class Shape:
-    """All that a pull's decisions need to know of a state: its part groups' sizes, and their
-    shards."""
+    """The sizes of a state's part groups and shards, which is all that a pull's decisions need."""
 
     def __init__(self, layout: bytes, part_group_bytes: Iterable[int]) -> None:
         self.layout, self.part_group_bytes = layout, tuple(part_group_bytes)
         self.nbytes = sum(self.part_group_bytes)
         self.shard_bytes = each = shard_bytes(self.nbytes)
         self.shards = [range(0)]
-        """Of each part group."""
+        """The shard numbers of each part group."""
         self.sizes: list[int] = []
         self.owners: list[int] = []
         """Each shard's size, and its part group."""
@@ -58,20 +61,19 @@ class Shape:
             self.shards.append(range(first, len(self.sizes)))
 
     def runs(self, part_groups: Iterable[int]) -> tuple[tuple[int, int], ...]:
-        """Their shards, as starts and stops."""
+        """Returns the shards of these part groups, as `(start, stop)` pairs."""
         return runs_of(shard for part_group in part_groups for shard in self.shards[part_group])
 
 
 class PartGroup(NamedTuple):
     parts: tuple[str, ...]
     tensors: tuple[int, ...]
-    """Their places in the description."""
+    """The tensors' indices in the description."""
     nbytes: int
 
 
 class Division:
-    """The same tensors and parts give the same part groups, and the same `shape.layout`,
-    everywhere."""
+    """A state's part groups. The same tensors and parts give the same ones on every worker."""
 
     @collector.paused()
     def __init__(self, tensors: tuple[Tensor, ...], parts: Parts | None) -> None:
@@ -89,14 +91,13 @@ class Division:
 
     @property
     def obstacle(self) -> str:
-        """Why it cannot be rolled, if it cannot."""
+        """Why the state cannot be pulled in parts. Empty if it can."""
         if (size := self.part_groups[COMMON].nbytes) > MAX_COMMON_BYTES:
             return f"{size:,} bytes of arrays are in no part, and the most is {MAX_COMMON_BYTES:,}"
         return ""
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
-        """The part groups that an update of these parts writes. The common one is always among
-        them."""
+        """The part groups that an update of these parts writes, including the common one."""
         return None if parts is None else frozenset((COMMON, *map(self._homes.__getitem__, parts)))
 
     @functools.cached_property
@@ -116,7 +117,7 @@ class Division:
 
 
 divided = functools.lru_cache(2)(Division)
-"""A joiner divides its own layout while it waits, the group's, and then as a donor its own."""
+"""A cached `Division`, since one join divides the same tensors up to three times."""
 
 
 class Hashing:
@@ -130,14 +131,14 @@ class Hashing:
         self.scan = store.scan(ranges)
 
     def run(self) -> dict[int, bytes]:
-        """Empty if its `scan` was cancelled."""
+        """Returns each part group's root, or nothing if `scan` was cancelled."""
         return {
             part_group: self.root(part_group, hashes)
             for part_group, hashes in self.hashes().items()
         }
 
     def hashes(self) -> dict[int, bytes]:
-        """Those of each part group's blocks, in place of `run`."""
+        """Returns each part group's block hashes. Call either this or `run`."""
         return dict(zip(self._of, self.scan.run(self._threads) or (), strict=False))
 
     def root(self, part_group: int, hashes: bytes) -> bytes:
@@ -197,7 +198,7 @@ def _packed(
 
 
 def runs_of(shards: Iterable[int]) -> tuple[tuple[int, int], ...]:
-    """As starts and stops."""
+    """Compresses shard numbers into `(start, stop)` pairs."""
     groups = itertools.groupby(enumerate(sorted(shards)), lambda pair: pair[1] - pair[0])
     return tuple((run[0][1], run[-1][1] + 1) for _, group in groups if (run := list(group)))
 

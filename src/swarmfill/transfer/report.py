@@ -10,7 +10,7 @@ from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 @dataclass(frozen=True)
 class Progress:
-    """`verified_bytes` reaches `total_bytes` once, when the root is verified too."""
+    """A pull's progress. `verified_bytes` reaches `total_bytes` once, when the root is verified."""
 
     step: int
     verified_bytes: int
@@ -54,4 +54,4 @@ class Pulled:
     witnesses: tuple[str, ...] = ()
     """Those who vouched for this root, without any whose state is a mere copy of another's."""
     versions: Versions = UNVERSIONED
-    """Those of the donors' parts at `step`."""
+    """The versions of the donors' part groups at `step`."""

@@ -54,7 +54,7 @@ class Server:
         self.close()
 
     def publish(self, step: int, state: AnyState) -> None:
-        """The state must not change from now until `changing` or `withdraw` is called."""
+        """Offers the state at this step. It must not change until `changing` or `withdraw`."""
         self._background.owner.require()
         self.state_reader.publish(step, state_of(state).capture())
 
@@ -64,7 +64,7 @@ class Server:
         return self.state_reader.changing()
 
     def withdraw(self) -> None:
-        """Ends the pulls under way too."""
+        """Stops offering the state, and ends the pulls under way."""
         self._background.owner.require()
         self.state_reader.withdraw()
 

@@ -13,7 +13,7 @@ from swarmfill.state.store import Cutter, Range, Scan, Store, own_store
 
 
 class HostStore:
-    """It touches only the buffers that are asked for."""
+    """A `Store` over host buffers. It touches only the buffers that are asked for."""
 
     def __init__(self, buffers: Sequence[memoryview]) -> None:
         self._buffers = buffers
@@ -53,7 +53,7 @@ class HostStore:
         return list(map(self._buffers.__getitem__, places))
 
     def forget(self) -> None:
-        """Some of the buffers have been taken out of the list."""
+        """Drops the cached views, after some buffers have been taken out of the list."""
         self._memories.clear()
 
     def staging(self) -> memoryview:

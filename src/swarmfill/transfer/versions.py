@@ -16,7 +16,7 @@ MAX_PART_GROUPS = 1 << 15
 
 
 class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Those of one state at one step. With no `steps`, every step touches everything."""
+    """The part groups' versions at one step. With no `steps`, every step touches everything."""
 
     layout: Annotated[bytes, Meta(max_length=64)] = b""
     steps: Annotated[
@@ -24,8 +24,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ] = ()
 
     def of(self, layout: bytes, part_group: int, step: int) -> int:
-        """A part group's version at `step`. One that is not known counts as touched by that
-        step."""
+        """A part group's version at `step`, or `step` itself if that is not known."""
         known = layout == self.layout and part_group < len(self.steps)
         return min(self.steps[part_group], step) if known else step
 
@@ -33,7 +32,7 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return tuple(self.of(layout, part_group, step) for part_group in range(count))
 
     def after(self, step: int, touched: Collection[int] | None) -> Versions:
-        """Once the update that leads to `step` has written these part groups, or with None all."""
+        """The versions after the update to `step` has written `touched`. None stands for all."""
         pairs = enumerate(self.steps)
         steps = (
             step if touched is None or part_group in touched else old for part_group, old in pairs
@@ -66,7 +65,6 @@ class Tracker:
         return self.versions if step == self.step else UNVERSIONED
 
     def divided(self, step: int, layout: bytes, count: int) -> Versions:
-        """After a change of the layout, or a step that was not followed, every part group is
-        new."""
+        """Notes the layout at this step. After a new layout or a missed step, all count as new."""
         self.step, self.versions = step, Versions(layout, self.at(step).every(layout, count, step))
         return self.versions

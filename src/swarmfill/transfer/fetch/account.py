@@ -14,7 +14,7 @@ from swarmfill.transfer.report import Progress, Pulled, Source
 
 @dataclass
 class _Use:
-    """Of one line, whose counters may include earlier pulls."""
+    """This pull's use of one link, whose counters may include earlier pulls."""
 
     before: Counters
     latest: Counters
@@ -23,7 +23,7 @@ class _Use:
     last_byte_at: float | None = None
 
     def has_come(self, counters: Counters) -> bool:
-        """Anything but handshakes and padding."""
+        """Whether anything but handshakes and padding has arrived."""
         return counters.received_bytes > self.before.received_bytes
 
 
@@ -35,14 +35,14 @@ class PullAccount:
         self._uses: dict[Line, _Use] = {}
 
     def source(self, name: str) -> int:
-        """What a sink calls it."""
+        """Returns the number by which a sink knows this donor."""
         return self._numbers.setdefault(name, len(self._numbers) + 1)
 
     def pinned(self, now: float, step: int) -> None:
         self._pinned_at, self.step = now, step
 
     def observe(self, now: float, members: Iterable[Member]) -> bool:
-        """Whether any byte has come."""
+        """Reads the links' counters, and returns whether any new byte has arrived."""
         for line in (each.line for each in members if each.line not in self._uses):
             self._uses[line] = _Use(line.counters, line.counters)
         moved = False

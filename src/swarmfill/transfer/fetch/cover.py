@@ -22,7 +22,7 @@ from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, ROOM_S, reservations
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Member, Roster
 
 _COPY_RATE = 8e9
-"""A step is chosen that leaves its donors the time to copy and hash it."""
+"""The assumed rate in bytes a second, for choosing a step that donors have time to copy."""
 _YOUNG_S, _GROWTH_S = 2.0, 0.5
 """Another joiner's copy is shared while it is young, or once the pools have had time to grow."""
 _LAG_S = 1.0
@@ -41,7 +41,7 @@ class Choice(NamedTuple):
 
 
 class Wait(NamedTuple):
-    """What the pull is refused with if this lasts for so long."""
+    """No step can be chosen yet. After `limit_s`, the pull is refused with `reason`."""
 
     reason: str
     limit_s: float
@@ -55,14 +55,14 @@ class Cover:
         self._roster = roster
         self.patience_s, self.margin_s = 0.0, steps.MARGIN_S
         self.compares = False
-        """The joiner's own state may be right already, and to find that out takes no room."""
+        """Whether to compare roots first, in case the joiner's state is right. It needs no room."""
         self.left: dict[Member, int] = {}
-        """The last step that each was found to have left."""
+        """The last step that each member is known to have left."""
         self.slow = False
         """A stay would be long, so the donors are asked for the memory that they have free."""
         self.stalled: set[str] = set()
         self.oldest = roster.terms.min_step
-        """Of the steps that it may share. A new try never goes back."""
+        """The oldest step whose copy may be shared with another joiner. A retry never goes back."""
         self.halted: int | None = None
         """The step at which the donors have been asked to stay."""
         self._heard_at = math.inf
@@ -121,7 +121,7 @@ class Cover:
     def _short(
         self, choice: Choice, rooms: Mapping[Member, int], now: float, waited_s: float
     ) -> Choice | Wait:
-        """The donors have too little room at present."""
+        """Decides what to do when the donors' pools cannot hold the whole state."""
         roster, count = self._roster, len(choice.shape.sizes)
         wanted = reservations(count, list(rooms), self.slow)
         if shared := self._shared(choice, now, _YOUNG_S if waited_s < _GROWTH_S else math.inf):
@@ -172,7 +172,7 @@ class Cover:
 
 
 def _answer_s(member: Member, now: float) -> float:
-    """How soon one that has been dialled should have answered, and have an order."""
+    """Returns how soon a dialled member should have answered and received an order."""
     rtt_s = member.line.rtt_s if member.line.rtt_s < math.inf else _FAR_S
     return max(0.0, member.since + _ORDER_RTTS * rtt_s - now)
 

@@ -10,10 +10,10 @@ from swarmfill.bulk.earliest_finish import Key
 def stripes(
     shards: Sequence[int], shares: Mapping[Key, int], extents: Mapping[Key, int]
 ) -> dict[Key, list[int]]:
-    """What each is to hold: its share, and up to its extent the shards that the fewest hold.
+    """Assigns each donor its share, and then the least replicated shards up to its extent.
 
-    Of those it takes the end of the share before. That end is sent last, so it is what there is to
-    steal if its donor is late.
+    Among those it prefers the end of the previous donor's share. That end is sent last, so it is
+    what can be stolen if that donor is late.
     """
     holders, holds, start = [1] * len(shards), dict[Key, list[int]](), 0
     for key, extent in extents.items():

@@ -17,7 +17,10 @@ _LINGER_S = 0.3
 
 
 class Dialer:
-    """Whoever pulls with it closes it. `jumps`: this host is tuned, so its neighbors likely are."""
+    """Opens and keeps the links to donors. The puller that uses it closes it.
+
+    `jumps` says that this host is tuned to skip slow start, as its neighbors then likely are.
+    """
 
     def __init__(self, credentials: Credentials, jumps: bool = False) -> None:
         self._credentials, self._jumps = credentials, jumps
@@ -25,11 +28,11 @@ class Dialer:
         self.on_news: Callable[[], None] | None = None
         self._links: dict[str, DonorLink] = {}
         self._early: dict[str, DonorLink] = {}
-        """Those that no pull has asked for yet."""
+        """The links that were opened early, and that no pull has asked for yet."""
         self._warming: asyncio.Task[None] | None = None
 
     def warm(self, addresses: Sequence[str], on_sized: Callable[[int], object] = bool) -> None:
-        """Does not wait. A link that fails or ends is dialled again when it is needed.
+        """Opens and warms links in the background. One that fails is redialled when needed.
 
         `on_sized` is told how much memory the library will allocate for the group's state.
         """
@@ -41,7 +44,7 @@ class Dialer:
         self.background.run(begin())
 
     def dial(self, address: str, single: bool = False) -> DonorLink:
-        """On the event loop."""
+        """Returns a link to this address, reusing a sound one. Call it on the event loop."""
         if self._warming:
             self._warming.cancel()
         link = self._links.get(address)

@@ -25,8 +25,11 @@ from swarmfill.transfer import wire
 _MAX_UNREAD = 4096
 _HANDSHAKE_S = 1.0
 _UNWANTED_S = 1.0
-"""Then idle streams are closed: they may have used up what a firewall allows, and the group's own
-links have yet to be made."""
+"""Idle streams are closed after this long.
+
+They may have used up the connections that a firewall allows, which the group's own links still
+need.
+"""
 
 
 class DonorLink:
@@ -54,7 +57,7 @@ class DonorLink:
         self._link: Link | None = None
         self._wanted_at = math.inf
         self.warms_among = 0
-        """If set before the link is up, it has its streams warmed, as one of so many donors."""
+        """Set this to the number of donors before the link is up, to have its streams warmed."""
         self.on_sized: Callable[[int], object] = bool
         self.warm_rate, self._dialed_at, self._unanswered = 0.0, time.monotonic(), 0
         self._sink: _native.Sink | None = None
@@ -69,7 +72,7 @@ class DonorLink:
 
     @property
     def is_sound(self) -> bool:
-        """Otherwise a new link is quicker: orders would wait on a host or a stream that is gone."""
+        """Whether the link is worth reusing. If a host or stream is gone, a new one is quicker."""
         if not self._link:
             return time.monotonic() - self._dialed_at < _HANDSHAKE_S
         return self._unanswered < 2 and self._inflow.is_intact
@@ -118,7 +121,7 @@ class DonorLink:
             self._on_news()
 
     async def _names_several(self) -> bool:
-        """Each address of a name is a neighbor, unless they are just one host's two families."""
+        """Whether the name stands for several hosts, and not one host's IPv4 and IPv6 addresses."""
         found = await names.resolve(*addresses.parse(self.address))
         hosts = tuple(dict.fromkeys(addresses.join(*target[:2]) for _, target in found))
         self.instead = hosts if len(hosts) > len({family for family, _ in found}) else ()

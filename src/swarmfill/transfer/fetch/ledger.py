@@ -34,14 +34,14 @@ class Sink(Protocol):
 
 @dataclass(eq=False)
 class Draft:
-    """One try at a part group. Blocks of any other try are turned away, by their version."""
+    """One attempt to fetch a part group. `version` tells its blocks from other attempts'."""
 
     part_group: int
     version: int
     missing: set[int]
     least: int
     step: int | None
-    """Agreed beforehand, or else known once its first donor has copied it."""
+    """The step of its bytes. It is agreed beforehand, or learned from the first donor's copy."""
     opener: str = ""
 
 
@@ -49,15 +49,14 @@ class Ledger:
     def __init__(self, shape: Shape, step: int, versions: Versions = UNVERSIONED) -> None:
         self.shape, self.step = shape, step
         self.versions = list(versions.every(shape.layout, len(shape.shards), step))
-        """Of each part group at the joiner's step. A copy from that step or a later one is of
-        use."""
+        """Each part group's version at the joiner's step. Older copies are of no use."""
         self.held = {
             part_group: step for part_group, shards in enumerate(shape.shards) if not shards
         }
         """The step at which each complete part group was copied. Once the joiner has reached that
         step, the part group advances with it."""
         self.sources = dict.fromkeys(self.held, frozenset[str]())
-        """Of the part groups that are held or on order: all who were asked for any of it."""
+        """For each part group that is held or on order, every donor that was asked for it."""
         self.free = set(range(len(shape.shards))) - self.held.keys()
         self.drafts: dict[int, Draft] = {}
         self.reached: dict[str, int] = {}
@@ -81,7 +80,7 @@ class Ledger:
 
     @property
     def closing(self) -> bool:
-        """Every part group is at the joiner's step, or can still come at that step."""
+        """Whether every part group is at the joiner's step, or can still come at that step."""
         steps = {*self.held.values(), *map(self._earliest, self.drafts.values())}
         ahead = [name for name, step in self.reached.items() if step > self.step]
         gone = (
@@ -93,7 +92,7 @@ class Ledger:
 
     @property
     def rolled(self) -> bool:
-        """Every part group has been through `apply`, which may be wrong for just one of them."""
+        """Whether `apply` has run on every part group. It could be wrong for just one of them."""
         return self.landed and all(step < self.versions[each] for each, step in self.held.items())
 
     @property
@@ -101,13 +100,13 @@ class Ledger:
         return self._sink is not None
 
     def start_at(self, step: int, describer: str, versions: Versions = UNVERSIONED) -> None:
-        """The common state has come, perhaps after the first orders have gone."""
+        """Sets the joiner's step once the common state has come. Orders may have gone already."""
         self.step, self.held = step, dict.fromkeys(self.held, step)
         self.versions = list(versions.every(self.shape.layout, len(self.versions), step))
         self.sources[COMMON] = frozenset([describer] if describer else [])
 
     def presume(self) -> None:
-        """The joiner's own part groups may be right already. The check will tell."""
+        """Counts the joiner's own part groups as held. The check will show if they are wrong."""
         self.held |= dict.fromkeys(self.free, self.step)
         self.sources |= dict.fromkeys(self.free, frozenset())
         self.relayed |= self.free
@@ -126,14 +125,13 @@ class Ledger:
         self._sink = None
 
     def open(self, part_group: int, step: int | None = None, opener: str = "") -> Draft:
-        """Shards from several donors must all be of one agreed `step`."""
+        """Begins a draft of a part group. If several donors share it, `step` must be given."""
         self.free.remove(part_group)
         self.sources[part_group] = frozenset()
         return self._draft(part_group, self.shape.shards[part_group], step, opener)
 
     def redo(self, part_group: int, shards: Collection[int]) -> Draft:
-        """Some shards of a part group that is held were wrong, and are to come again at its
-        step."""
+        """Begins a draft that fetches some wrong shards of a held part group again."""
         self._forget(shards)
         return self._draft(part_group, shards, self.held.pop(part_group), "")
 
@@ -167,8 +165,7 @@ class Ledger:
         return step == draft.step >= draft.least and not self.is_stale(draft)
 
     def is_stale(self, draft: Draft) -> bool:
-        """An update that the joiner has applied since the draft's step has touched its part
-        group."""
+        """Whether an update since the draft's step has changed its part group here."""
         return draft.step is not None and draft.step < self.versions[draft.part_group]
 
     def collect(self) -> tuple[list[int], list[Draft]]:
@@ -190,7 +187,7 @@ class Ledger:
         return shards, list(spoiled)
 
     def have(self, shard: int, own: bytes) -> bytes:
-        """What a donor need not send of it: blocks with these hashes, and those that have come."""
+        """Lists the blocks that a donor may skip: those that have landed, or that match `own`."""
         if not self._sink or self.left[shard] == self.shape.sizes[shard]:
             return own
         size = len(LANDED)
@@ -200,8 +197,10 @@ class Ledger:
         )
 
     def advance(self, touched: Collection[int] | None = None) -> list[int] | None:
-        """The part groups to which the next update goes, or None if it has to wait. It writes those
-        that are `touched`, by default all."""
+        """Moves to the next step, and returns the part groups to which its update applies.
+
+        Returns None if the update has to wait. `touched` is what it writes, by default everything.
+        """
         touched = range(len(self.versions)) if touched is None else touched
         drafts = (draft for part_group, draft in self.drafts.items() if part_group in touched)
         if any(self._earliest(draft) <= self.step for draft in drafts):

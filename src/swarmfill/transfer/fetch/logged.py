@@ -1,5 +1,4 @@
-"""Checks each part group against the root that the log holds for it, as soon as both are there.
-Pure.
+"""Checks each part group against its logged root, as soon as both are there. Pure.
 
 The log's roots were computed by the members when they wrote those part groups. So one donor is
 enough, and nobody hashes anything for the joiner.
@@ -21,15 +20,18 @@ class LogCheck:
         self.wrong: set[int] = set()
         """The part groups that the log has contradicted, and that have yet to be fetched again."""
         self._matched: set[int] = set()
-        """Those that have had their logged root since they came."""
+        """The part groups that have matched their logged root since they arrived."""
         self._own: set[int] = set()
-        """Those that have gone wrong after that, which no donor can be blamed for."""
+        """The part groups that went wrong after a match, for which no donor can be blamed."""
         self.avoided: set[str] = set()
         """The donors that the wrong part groups should not come from again."""
 
     def judge(self, table: Table, ours: Mapping[int, bytes], complete: bool) -> Faults | None:
-        """`ours` are roots at the joiner's step. Wrong parts are given only once the state is
-        `complete`, since a second sink would cut off the part groups that are on their way."""
+        """Compares our roots at the joiner's step with the log's, and returns any faults.
+
+        Wrong parts are reported only once the state is `complete`, since a second sink would cut
+        off the part groups that are on their way.
+        """
         ledger, step = self._ledger, min(table.step, self._ledger.step)
         logged = {
             part_group: root

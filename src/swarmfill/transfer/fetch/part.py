@@ -20,7 +20,7 @@ _BRIEF_S = 1.5
 class Fetched(NamedTuple):
     root: bytes
     step: int
-    """One at which its holders had these bytes. It may be ahead of the caller's."""
+    """A step at which the holders had these bytes. It may be ahead of the caller's."""
     sources: frozenset[str]
 
 
@@ -34,7 +34,7 @@ class PartPull(Join):
         """When some worker last offered the part group."""
 
     def fetch(self, part_group: int, version: int) -> Task[Fetched]:
-        """That version or a later one. Blocks that the target has already are not sent again.
+        """Fetches a part group in this version or a later one, skipping unchanged blocks.
 
         Raises `JoinRefused`.
         """
@@ -62,7 +62,7 @@ class PartPull(Join):
         return has_it and member.name not in self.roster.shunned and super()._may_supply(member)
 
     def _review(self) -> None:
-        """It gives up at once if everybody has answered, and otherwise waits for the silent."""
+        """Gives up if no worker holds a copy: at once if all have answered, or else later."""
         roster, now = self.roster, self.now
         if not self._planner or self._ledger.landed:
             return

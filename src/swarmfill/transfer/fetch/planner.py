@@ -26,12 +26,15 @@ from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.supplier import Offer, Supplier
 
 SOLO_S, SOLO_SHARE = 0.5, 0.3
-"""One donor gets a part group to itself if that takes it at most so long, and this share of the
-rest. The joiner's step waits for it, and others can help only until their next step."""
+"""A part group goes to a single donor only if that takes at most this long, and this share of the
+remaining time.
+
+The joiner's step waits for it, and others can help only until their next step.
+"""
 _MARGIN = 1.2
 """One time is clearly later than another if it is so many times as long."""
 _LAG_S = 3.0
-"""Only a shard that is due after the pull's end, or after so long, may come twice."""
+"""A shard is fetched twice only if it is due after the pull's end, or after this long."""
 _PRICE, _WASTE = 4, 0.025
 """A second copy of a shard must save `_PRICE` times as long as its bytes take. Once `_WASTE` of the
 state has come twice, it must also halve the wait."""
@@ -49,7 +52,7 @@ class Planner:
         self._ledger, self._shape, self._sink, self._batch = ledger, ledger.shape, sink, batch
         self.donors: dict[str, Supplier] = {}
         self.theirs: dict[int, bytes] | None = {}
-        """By shard: the hashes of the joiner's own blocks. While None, donors only hold shards."""
+        """The hashes of the joiner's own blocks, by shard. While None, donors send nothing."""
         self.finish_s = math.inf
         self.uncovered = 0
         """The shards of a part group for which all the donors together have no room."""
@@ -66,12 +69,12 @@ class Planner:
         self._now, self._intake = 0.0, Intake(self._shape.nbytes, jump)
 
     def bind(self, draft: Draft, holds: Mapping[str, Sequence[int]], kept: bool) -> None:
-        """The draft cannot start again at another step. These donors are to hold so much of it."""
+        """Binds a draft to its step for good. `holds` says which shards each donor keeps."""
         self._bound, self._kept, self._free, self._stripes = True, kept, [], dict(holds)
         self._spread(draft, holds.values())
 
     def prefer(self, shards: Iterable[int]) -> None:
-        """These are the next to be assigned."""
+        """Moves these shards to the front of those that wait to be assigned."""
         rest = self._unassigned
         self._unassigned = {each: rest[each] for each in shards if each in rest} | rest
 
@@ -147,8 +150,11 @@ class Planner:
             self._fill(donor)
 
     def _is_marginal(self, flow: Flow, donors: Iterable[Supplier]) -> bool:
-        """Far, and not up to speed while nearer donors seem to fill the joiner's own link. Its
-        bytes would only displace theirs. To find out for sure pays only in a long pull."""
+        """Whether a far donor that is still ramping up would only displace nearer donors' bytes.
+
+        That seems so if they fill the joiner's own link. To find out for sure pays only in a long
+        pull.
+        """
         rtt_s, busy = flow.reading.rtt_s, [each for each in donors if each.queue]
         nearer = [d for d in busy if not d.flow.young and _MARGIN * d.flow.reading.rtt_s < rtt_s]
         rate = sum(each.flow.meter.peak_rate for each in nearer)
@@ -188,8 +194,10 @@ class Planner:
             donor.share_bytes = max(0, round((end_s - delay_s) / cost_s))
 
     def _solo_bytes(self, donor: Supplier) -> float:
-        """The largest part group that it may have to itself. A rate is trusted as far as it is
-        old."""
+        """The size of the largest part group that this donor may send alone.
+
+        Its rate is extrapolated only for as long as it has been measured.
+        """
         flow, each = donor.flow, self._shape.shard_bytes
         time_s = min(SOLO_S, SOLO_SHARE * self.finish_s, flow.meter.busy_s)
         most = min(flow.rate * max(time_s, flow.reading.rtt_s / 4), donor.offer.share // 2 * each)
@@ -203,7 +211,7 @@ class Planner:
             hungry = donor.appetite_bytes > 0
 
     def _open_alone(self, donor: Supplier) -> bool:
-        """The largest part group that suits it, so that the small are left to even out the end."""
+        """Gives the donor the largest part group that fits. Small ones even out the end."""
         free, shape = self._free, self._shape
         most = min(self._solo_bytes(donor), donor.fair_room * shape.shard_bytes)
         at = bisect.bisect_right(free, (most, math.inf)) - 1
@@ -256,8 +264,11 @@ class Planner:
             self._assign_loose_shards()
 
     def _agree(self, part_group: int, positions: Collection[steps.Position]) -> int:
-        """A part group that the last update left alone is taken as it is. Any other is expected to
-        change at every step, so it is ordered as of one that the donors have yet to leave."""
+        """Chooses the step at which several donors copy a part group.
+
+        One that the last update left alone is taken as it is. Any other is expected to change at
+        every step, so it is ordered at a step that the donors have yet to leave.
+        """
         ledger, tries = self._ledger, self._restarts[part_group]
         version = max(each.version(self._shape.layout, part_group) for each in positions)
         if tries or version >= max(each.step for each in positions):
@@ -274,13 +285,13 @@ class Planner:
                 self._start_again(draft, "its step is late", failed=False)
 
     def _spread(self, draft: Draft, holds: Iterable[Sequence[int]]) -> None:
-        """What only one holds goes first, so that the tail of each queue can be stolen."""
+        """Queues the shards with the fewest holders first, so that queues' tails can be stolen."""
         holders = Counter(itertools.chain.from_iterable(holds))
         order = [n for n in (*holders, *sorted(draft.missing)) if n in draft.missing]
         self._unassigned |= dict.fromkeys(sorted(order, key=holders.__getitem__), draft)
 
     def _may_take(self, donor: Supplier, draft: Draft, shard: int) -> bool:
-        """Whether it should have the draft's version when it hears."""
+        """Whether the donor should have the draft's version when an order reaches it."""
         position = donor.offer.position
         if draft.step is None or not position or (donor.name, draft) in self._refusals:
             return False
@@ -293,7 +304,7 @@ class Planner:
         return in_time and donor.has([shard])
 
     def _insure(self) -> None:
-        """Each holds its stripe of a bound step, or else what it can, in case another fails."""
+        """Has each donor hold its stripe of a bound step, or spare shards in case one fails."""
         for draft in self._ledger.drafts.values() if self._kept else ():
             for donor in self.donors.values():
                 donor.hold(draft, self._stripes.get(donor.name, ()))
@@ -357,7 +368,7 @@ class Planner:
         thief.push(self._now, shard)
 
     def _relieve(self, victim: Supplier) -> None:
-        """What it would send after all the rest is ordered of others, though bytes come twice."""
+        """Moves a slow donor's late shards to other donors, even if some bytes then come twice."""
         deadline_s, now = min(_MARGIN * self.finish_s, _LAG_S), self._now
         spared, behind_bytes = set[Draft](), 0
         if victim.end_s() <= deadline_s:
@@ -380,7 +391,7 @@ class Planner:
                 behind_bytes += self._ledger.left[shard]
 
     def _take_over(self, draft: Draft, end_s: float, others: list[Supplier]) -> None:
-        """They have left the draft's step, so they would have to begin its part group again."""
+        """Restarts a slow draft if that pays. The other donors have left its step."""
         shards, left = self._shape.shards[draft.part_group], self._ledger.left
         size, step = self._shape.part_group_bytes[draft.part_group], self._ledger.step
         lines = {d: d.line(self._now, step, d.all_room) for d in others if d.has(shards)}

@@ -40,9 +40,9 @@ AnyCredentials = Credentials | Path | str
 OnPinned = Callable[[bytes, int, Sequence[str], int], None]
 
 _TICK_S = (0.002, 0.01)
-"""The least and the most. Ticks are short at the start and at the end."""
+"""The shortest and the longest tick. Ticks are short at a pull's start and end."""
 _STREAM_BYTES = 8 << 20
-"""Addresses for one stream's thread, its margin and its buffers."""
+"""The address space for one stream's thread, its margin and its buffers."""
 
 
 class Drive(Generic[J]):
@@ -84,7 +84,7 @@ class Drive(Generic[J]):
             resume, value = _outcome(task, work)
 
     def _require_room_for_streams(self) -> None:
-        """Without addresses no stream starts, and dialling again would only blame the donors."""
+        """Raises if no address space is left for streams, or the donors would be blamed."""
         lost, self.join.lost_streams = self.join.lost_streams, False
         if lost and self.join.roster.terms.run is not None:
             shortage.require_addresses(_STREAM_BYTES)
@@ -116,7 +116,7 @@ def _outcome(task: Task[T], work: Callable[[], Any]) -> tuple[Callable[[Any], An
 
 
 class Puller:
-    """A blocking API. Callbacks and the state's methods run on the calling thread.
+    """Pulls a state from donors. Calls block, and callbacks run on the calling thread.
 
     With an `authority`, one of the neighbors, there is no vote: that one says what the step is, and
     the others' blocks count wherever they match its own. With `salvage`, standbys serve too, one
@@ -170,7 +170,7 @@ class Puller:
             self._dialer.close()
 
     def end(self) -> None:
-        """Of the pull under way. The links stay open."""
+        """Ends the pull under way. The links stay open."""
         drive, self._drive = self._drive, None
         if drive:
             drive.close()
@@ -245,7 +245,7 @@ class Puller:
             self.end()
 
     def describe(self, min_step: int, describer: str | None = None) -> Describing:
-        """Does not wait. Its `outline` comes by itself, until `end`."""
+        """Asks for a description without waiting. It arrives in the result's `outline`."""
         asking = self._start(Describing, None, Calls(), min_step).join
         asking.describer = describer
         return asking

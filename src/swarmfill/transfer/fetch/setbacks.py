@@ -6,7 +6,7 @@ from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.rolling import Suspect, Unrollable
 
 _RESTARTS = 2
-"""After more in a row, as when the layout changes at every step, one pull is of the whole state."""
+"""After more restarts in a row, as when the layout keeps changing, one pull is made whole."""
 
 
 class Setbacks:

@@ -18,7 +18,7 @@ from swarmfill.transfer.store import HostStore, store_of
 
 
 class SpareTarget:
-    """It has those methods of a `Target` that a `PartPull` calls."""
+    """Spare memory for one part group, with the methods of a `Target` that `PartPull` calls."""
 
     def __init__(self, state: State, division: Division, part_group: int) -> None:
         self._state, self._division, self._part_group = state, division, part_group
@@ -52,7 +52,7 @@ class SpareTarget:
         return {self._part_group: xxhash.xxh3_128_digest(hashes)}
 
     def write_back(self) -> None:
-        """It goes through the state's `load`, so an adapter starts again from the new bytes."""
+        """Writes the copy into the state through `load`, so that an adapter sees the new bytes."""
         target, division = StateTarget(self._state), self._division
         target.open(None, whole=False)
         target.loading.settled.discard(self._part_group)

@@ -13,13 +13,13 @@ from swarmfill.transfer.versions import UNVERSIONED, Versions
 OVERDUE_S = 0.5
 """A step that is so much later than usual is no longer expected."""
 MARGIN_S = 0.02
-"""For a step that ends sooner than its forerunners did."""
+"""The margin for a step that ends sooner than the previous ones did."""
 
 
 class Position(NamedTuple):
     step: int
     began_at: float
-    """An order that the joiner sent then would have met the donor as it began the step."""
+    """When the donor began the step, given as the time to send an order that arrives just then."""
     period_s: float
     room: int
     kept: tuple[wire.Kept, ...] = ()
@@ -44,7 +44,7 @@ class Position(NamedTuple):
         return self.versions.of(layout, part_group, self.step)
 
     def is_stepping(self, now: float) -> bool:
-        """A donor that is still joining takes its steps by fits."""
+        """Whether its next step can be predicted. A donor that is still joining steps unevenly."""
         expected = self.period_s > 0 and now - self.began_at < self.period_s + OVERDUE_S
         return expected and self.lacking is None
 
@@ -65,7 +65,7 @@ class Position(NamedTuple):
         return 0.0 if self.lasts(now, self.period_s / 4) else self.apply_s
 
     def wait_s(self, now: float, step: int) -> float:
-        """How long an order for that step would wait. The later it is, the more it is doubted."""
+        """How long an order for that step would wait. The estimate grows once it is overdue."""
         if step <= self.step:
             return 0.0
         periods = math.ceil((step - self.step) / (self.stride or 1))
@@ -74,7 +74,11 @@ class Position(NamedTuple):
 
 
 def first_safe(now: float, positions: Collection[Position], margin_s: float) -> int:
-    """The group has one period. A donor that has just replayed a backlog has seen a shorter one."""
+    """The first step that every donor should still have when an order arrives.
+
+    It uses the longest period, since a donor that has just replayed a backlog has seen a shorter
+    one.
+    """
     period_s = max(each.period_s for each in positions)
     paced = (each._replace(period_s=period_s) if each.period_s else each for each in positions)
     return max(each.first_safe(now, margin_s) for each in paced)

@@ -47,12 +47,12 @@ class Supplier:
         self.queue: dict[int, Draft] = {}
         """The shards that it has been ordered to send. They may be on their way."""
         self.planned: dict[int, Draft] = {}
-        """Those that it is to be ordered next. To move one costs nothing."""
+        """The shards that it is to be ordered next. They can still be moved at no cost."""
         self.holds: set[int] = set()
         self.held: frozenset[int] = frozenset()
         """If it is a peer: the part groups that it has, in some version."""
         self.claims: frozenset[int] = frozenset()
-        """Those that it is importing. Neither has any that are too large for its pool."""
+        """The part groups that it is importing. Both sets omit any too large for its pool."""
         self._noted: Position | None = None
         self.asked: dict[int, tuple[Draft, Sequence[int]]] = {}
         """By ticket: the takes that it has yet to answer."""
@@ -70,15 +70,18 @@ class Supplier:
         self._stalls, self._due_at, self._overdue_s = 0, math.inf, 0.0
         self._ordered_blind = self._was_idle = False
         self._lags = False
-        """It stays at an earlier step, and so can give only the part groups untouched since."""
+        """Whether it stays at an earlier step, and so can give only part groups untouched since."""
         self._stuck: dict[tuple[int, int], tuple[float, int, int]] = {}
-        """By shard and what it lacks: since which time and byte, and how often it was asked for."""
+        """The partly received shards, keyed by number and missing bytes.
+
+        Each has the time and the link's byte count when it last moved, and its number of retries.
+        """
         self._takes: dict[Draft, list[int]] = {}
         self._drops, self._recalls, self._sends = set[int](), list[int](), dict[int, Draft]()
 
     @property
     def stalled(self) -> bool:
-        """It has owed something for a while, and has given no sign of working on it."""
+        """Whether it has owed shards for a while, with no sign of sending them."""
         return self.flow.mute or bool(self._stalls and self.flow.young)
 
     @property
@@ -106,28 +109,28 @@ class Supplier:
 
     @property
     def partial(self) -> bool:
-        """It holds only some of the parts, as a joiner or a damaged worker does."""
+        """Whether it holds only some of the parts, as a joiner or a damaged worker does."""
         return bool(self.offer.position and self.offer.position.lacking is not None)
 
     @property
     def complete(self) -> bool:
-        """It can give any part group that is still wanted."""
+        """Whether it can give any part group that is still wanted."""
         lacking = self.offer.position.lacking if self.offer.position else None
         return not (self._lags or any(map(self._ledger.left.__getitem__, lacking or ())))
 
     def covers(self, part_group: int) -> bool:
-        """It is a peer that has that part group, or soon will."""
+        """Whether it is a peer that has this part group, or soon will."""
         return part_group in self.held or part_group in self.claims
 
     @property
     def fills_inlet(self) -> bool:
-        """What limits it seems to be the joiner's own link. Within a site there is no other."""
+        """Whether the joiner's own link seems to limit this donor. Within a site it always does."""
         position = self.offer.position
         return self.flow.reading.rtt_s < _SITE_S or bool(position and position.deep_queue)
 
     @property
     def delay_s(self) -> float:
-        """Until its queue starts to count. Nothing ordered now comes within a round trip."""
+        """The delay before its queued bytes flow. No new order arrives within a round trip."""
         flow = self.flow
         return max(flow.delay_s, flow.reading.rtt_s - self.due_bytes / flow.rate)
 
@@ -153,13 +156,16 @@ class Supplier:
         return self.line(now, draft.least).delay_s + self._ledger.left[shard] / self.flow.rate
 
     def extent(self, share: int) -> int:
-        """How much of a part group it is to hold. A copy costs little beside a slow link's time."""
+        """How many shards of a part group it should hold. On a slow link, spares cost little."""
         spare = self.fair_room // 2 if self.flow.rate < _SLOW_RATE and self.fair_room > 16 else 0
         return max(share, min(2 * share + bool(share), self.fair_room), spare)
 
     def is_able(self, now: float) -> bool:
-        """One that is behind and not stepping, as peers often are, would hold the joiner back,
-        unless it has some of the versions that are still wanted."""
+        """Whether the donor may be given new work.
+
+        One that is behind and not stepping, as peers often are, would hold the joiner back, unless
+        it has some of the versions that are still wanted.
+        """
         position, ledger = self.offer.position, self._ledger
         self._lags = False
         if position and position.step < ledger.step and not position.is_stepping(now):
@@ -178,7 +184,7 @@ class Supplier:
         return not position.lacking or position.lacking.isdisjoint(shards)
 
     def observe(self, now: float, offer: Offer, held: bool, finish_s: float) -> None:
-        """While the pull is `held` up at this end, its silence means nothing."""
+        """Takes the donor's latest readings. Silence is ignored while the pull is `held` here."""
         flow, left, position = self.flow, self._ledger.left.__getitem__, offer.position
         broke, self.offer = offer.reading.breaks > flow.reading.breaks, offer
         if offer.peer and position and position is not self._noted:
@@ -231,7 +237,7 @@ class Supplier:
         self.claims = position.claims.intersection(fitting)
 
     def _rescue(self, now: float) -> None:
-        """A stream that has lost packets may sit on a few blocks while the others run on."""
+        """Orders stuck shards again. A stream that lost packets may sit on a few blocks."""
         flow, left, sizes = self.flow, self._ledger.left, self._ledger.shape.sizes
         before, self._stuck, come = self._stuck, {}, flow.reading.received_bytes
         turn_bytes, rtt_s = 2 * flow.told.width * BLOCK_BYTES, flow.reading.rtt_s
@@ -253,7 +259,7 @@ class Supplier:
             self._takes.setdefault(draft, []).extend(new)
 
     def drop(self, shards: Iterable[int], keep: bool = False) -> list[int]:
-        """It is to send none of them, nor hold them unless they are kept. Returns those it owed."""
+        """Cancels these shards, and frees them unless `keep`. Returns those that it owed."""
         gone = self.holds.intersection(shards)
         if not keep:
             self.holds -= gone
@@ -318,7 +324,7 @@ class Supplier:
     def _take(
         self, draft: Draft, wanted: list[int], kept: bool, turns: Mapping[int, int]
     ) -> wire.Take | None:
-        """They are copied in the order of their `turns` to be sent."""
+        """Builds the request to copy these shards, in the order in which they will be sent."""
         held = self.holds.intersection(wanted)
         if not held or self._ledger.drafts.get(draft.part_group) is not draft:
             return None

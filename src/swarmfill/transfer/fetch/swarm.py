@@ -48,20 +48,20 @@ class SwarmPlanner(Planner):
         self._owners = [self._address] * len(ledger.shape.shards)
         """By part group: the address of the joiner with the highest priority for it."""
         self.imported: set[int] = set()
-        """The part groups that it has begun to import, and has not given up."""
+        """The part groups that this joiner has begun to import, and has not given up."""
         self.importers: list[Supplier] = []
         """The members that it imports from."""
         self.most_shards = max(map(len, ledger.shape.shards))
-        """Of any part group."""
+        """The number of shards in the largest part group."""
         self.waited_at = -math.inf
-        """When it was last idle for a peer's claim."""
+        """When this joiner last sat idle, waiting for a part group that a peer had claimed."""
         self._ranks = [-each for each in self._priorities_of(self._address)]
         sizes = enumerate(ledger.shape.part_group_bytes)
         self._large = {n for n, size in sizes if size > _LARGE_SHARE * ledger.shape.nbytes}
         self._from_peers: dict[Draft, Supplier] = {}
         self._began_at: dict[Draft, float] = {}
         self._lone_drafts: set[Draft] = set()
-        """Those that it began before it had either a peer or a first byte."""
+        """The drafts that began before this joiner had either a peer or a first byte."""
         self._overridden: dict[int, frozenset[str]] = {}
         """By part group: the peers that had claimed or held it when its import began."""
         self._awaited: dict[int, tuple[frozenset[str], float]] = {}
@@ -89,7 +89,10 @@ class SwarmPlanner(Planner):
         return self._priorities[address]
 
     def _is_presumed_claimed(self, part_group: int) -> bool:
-        """A peer imports from the start, but can say so only once its sidecar is up."""
+        """Whether a silent peer is likely importing this.
+
+        It cannot say so before its sidecar is up.
+        """
         is_shared = self._silent and part_group not in self._large
         return bool(is_shared) and self._owners[part_group] in self._silent
 
@@ -133,7 +136,7 @@ class SwarmPlanner(Planner):
     # From the peers.
 
     def _fetch_from(self, peers: Sequence[Supplier]) -> None:
-        """Each gives whole part groups, in whatever version it has."""
+        """Orders whole part groups from the peers, in whatever version each has."""
         free = self._ledger.free
         useful = [each for each in peers if each.planned or not each.held.isdisjoint(free)]
         holders = Counter(itertools.chain.from_iterable(each.held & free for each in useful))
@@ -191,7 +194,7 @@ class SwarmPlanner(Planner):
     def _is_too_slow(
         self, peer: Supplier, end_s: float, part_group: int, peers: Sequence[Supplier]
     ) -> bool:
-        """It would end well after all the rest, and another source would be far quicker."""
+        """Whether the peer would end well after the rest, and another source is far quicker."""
         if peer.flow.young or end_s < _SLOWER_S + 2 * self.finish_s:
             return False
         size = self._shape.part_group_bytes[part_group]
@@ -276,7 +279,7 @@ class SwarmPlanner(Planner):
         self._free = sorted(others + self._free)
 
     def _importable(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> list[int]:
-        """What no near peer covers. Once there is none of that, what they are too slow to give."""
+        """The part groups that no near peer covers, or else those that peers are slow to give."""
         free = sorted((each for _, each in self._free), key=self._ranks.__getitem__)
         covered = set[int]().union(
             *(each.held for each in near), *(each.claims - self._large for each in near)
@@ -298,7 +301,10 @@ class SwarmPlanner(Planner):
         return late[:idle] + [n for n in free if is_faster and n not in awaited]
 
     def _is_late(self, part_group: int, near: Sequence[Supplier]) -> bool:
-        """A new claim starts the wait again, so only one joiner at a time takes over."""
+        """Whether the peers that claimed a part group are overdue with it.
+
+        A new claim starts the wait again, so only one joiner at a time takes over.
+        """
         claimers = frozenset(each.name for each in near if part_group in each.claims)
         known, since = self._awaited.setdefault(part_group, (claimers, self._now))
         if not claimers <= known:

@@ -46,7 +46,7 @@ class Loading:
         return self.sink.hashes(shards.start, shards.stop) if self.sink and shards else None
 
     def release(self, part_groups: Iterable[int]) -> None:
-        """Nothing more is written to these, and `apply` may replace their arrays by new ones."""
+        """Lets go of finished part groups' buffers, since `apply` may replace their arrays."""
         release = getattr(self.load, "release_settled", None)
         if not (release and isinstance(self._store, HostStore)):
             return
@@ -82,7 +82,7 @@ class StateTarget:
         self._direct: set[int] = set()
         """The part groups that the streams of a pull in parts write where they lie."""
         self._due: frozenset[int] | None = frozenset()
-        """Those that the coming update writes. None for all."""
+        """The part groups that the coming update writes. None for all."""
         self.hashes: dict[int, bytes] = {}
 
     def guess(self, whole: bool) -> Shape | None:
@@ -130,7 +130,7 @@ class StateTarget:
         return self.loading.sink
 
     def own_hashes(self, shards: Iterable[int]) -> dict[int, bytes]:
-        """They are about to be fetched, and so will have to be settled again."""
+        """Hashes the shards that are about to be fetched, and marks them as no longer settled."""
         self._flush()
         loading, shards = self.loading, list(shards)
         loading.settled -= {loading.division.shape.owners[each] for each in shards}
@@ -151,7 +151,7 @@ class StateTarget:
                 raise Unrollable(f"its load raised {error!r} before the parts had come") from error
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
-        """The next `settle` is of the part groups that this update goes to."""
+        """Returns the part groups that the coming update writes, and notes them for `settle`."""
         self._due = self.loading.division.touched(parts)
         return self._due
 
@@ -215,9 +215,10 @@ class StateTarget:
                 start += tensor.nbytes
 
     def _hashes_on_arrival(self, part_group: int) -> bytes | None:
-        """They stand for the library's own buffers, which nothing else can reach or replace.
+        """The hashes taken as the blocks arrived, if they can stand in for hashing again.
 
-        A program's arrays are hashed again where they lie, and so is all that was uploaded.
+        They can only for the library's own buffers, which nothing else can reach or replace. A
+        program's arrays are hashed again where they lie, and so is all that was uploaded.
         """
         seals: Seals | None = getattr(self._state, "seals", None)
         if not seals or part_group not in self._direct or part_group in self.loading.stepped:
@@ -230,7 +231,7 @@ class StateTarget:
             self._uploader.flush()
 
     def _described(self, outline: Outline) -> Description:
-        """The outline may be another donor's than the one that was opened."""
+        """The outline's description, with the opened load's tensors. Its donor may be another."""
         return msgspec.structs.replace(self._read(outline), tensors=self.loading.division.tensors)
 
     def _read(self, outline: Outline) -> Description:

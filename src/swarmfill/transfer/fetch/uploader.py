@@ -22,7 +22,7 @@ class Uploader:
         )
 
     def flush(self) -> None:
-        """Every block that has arrived is then in the store."""
+        """Waits until every block that has arrived is in the store."""
         self.stage.flush()
         if self._failure:
             raise self._failure

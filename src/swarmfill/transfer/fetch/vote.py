@@ -1,5 +1,4 @@
-"""Has three proven members hash a state that is taken whole, and waits until the rule can judge.
-Pure.
+"""Has three proven members hash a whole state, and waits until the rule can judge. Pure.
 
 For a checkpoint one of them is the longest-serving. A worker has one vote, however often it is
 contacted. If the log comes to hold the step's root first, one ballot that has that root is enough.
@@ -24,7 +23,10 @@ _SECOND_S = 3.0
 
 
 def may_lead(roster: Roster, member: Member) -> bool:
-    """Anybody may, or only the authority. That goes by name, since it may have two addresses."""
+    """Whether this member may define the step.
+
+    With an authority only that one may, and it is matched by name, since it may have two addresses.
+    """
     authority = roster.members.get(address) if (address := roster.terms.authority) else member
     return bool(authority and authority.name == member.name)
 
@@ -39,7 +41,7 @@ def shortage(roster: Roster, now: float) -> str:
 
 
 def _is_free(roster: Roster) -> bool:
-    """No proven member is needed."""
+    """Whether no proven member is needed: there is an authority, or a stopped run is saved."""
     stopped = roster.terms.salvage and all(each.stopped for each in roster.credits.values())
     return bool(roster.terms.authority or stopped)
 
@@ -61,7 +63,7 @@ def _voters(roster: Roster) -> list[Member]:
 class _Ballot(NamedTuple):
     roots: dict[int, bytes]
     counts: bool
-    """Otherwise it only shows whether its stripes are sound."""
+    """Whether it is a vote. Otherwise it only shows whether the donor's stripes are sound."""
     credit: wire.Credit
     sealed: bytes
     """What the log would hold for this state, if its parts have seals."""
@@ -81,7 +83,7 @@ class Vote:
         self._began, self._least = now, _least(roster)
         self._first_s: float | None = None
         self._asked: dict[Member, bool] = {}
-        """And whether its word counts."""
+        """The members that were asked, each with whether its vote counts."""
         self._passed: set[Member] = set()
         self._votes: dict[str, _Ballot] = {}
         """The first of each worker."""
@@ -89,8 +91,7 @@ class Vote:
         self.roots: dict[int, bytes] = {}
         self.split = False
         self.insists = True
-        """A step that the proven members who cannot be dialled have left is given up for a later
-        one."""
+        """Whether to try a later step if the undialable proven members have left this one."""
         self._seconds: list[str] = []
         self._logged = b""
         self._authors: tuple[str, ...] = ()
@@ -129,7 +130,9 @@ class Vote:
             self._first_s = now - self._began if self._first_s is None else self._first_s
 
     def poll(self, now: float) -> str:
-        """Afterwards look at `root`. Returns why there will be none, once that is clear."""
+        """Advances the vote, which sets `root` once decided. Returns the reason if it has
+        failed.
+        """
         for logged in filter(None, (each.logged for each in self._roster.credits.values())):
             if logged[0] == self._step:
                 _, self._logged, self._authors = logged
@@ -191,7 +194,7 @@ class Vote:
 
     @property
     def _is_binding(self) -> bool:
-        """No other root than the logged one will do.
+        """Whether only the logged root is acceptable.
 
         A program may change a state that has no seals within a step. So for that state it holds
         only for a checkpoint of a step that was logged before it ended, as a recovered one is.
@@ -205,12 +208,14 @@ class Vote:
 
     @property
     def _undialable(self) -> set[str]:
-        """The longest-serving proven members that a checkpoint can ask only through its one
-        witness."""
+        """The senior proven members that a checkpoint can ask only through its one witness."""
         return self._roster.seniors.keys() - self._roster.credits if self._least == 1 else set()
 
     def _hear_seconds(self, root: bytes, now: float) -> str | None:
-        """None once the root may stand. Otherwise why it cannot, or empty while they are due."""
+        """Checks the root against those that undialable proven members have sent.
+
+        Returns None if it stands, "" while they are still due, or else the reason why it fails.
+        """
         undialable, credits = self._undialable - self._votes.keys(), self._roster.credits.values()
         said = [each for c in credits for each in c.seconds if each[0] in undialable]
         roots = {name: theirs for name, step, theirs in said if step == self._step and theirs}
@@ -268,10 +273,10 @@ class Vote:
         return [each for each in silent if each in roster.members.values() and not each.failure]
 
     def _is_due(self, member: Member, now: float) -> bool:
-        """It has reached the step, or is on its way."""
+        """Whether the member has reached the step, or is on its way."""
         position = member.position
         return bool(position and (position.step >= self._step or position.is_stepping(now)))
 
     def _is_late(self, now: float, least_s: float) -> bool:
-        """Hashing takes as long as the state is large, and the first vote shows how long."""
+        """Whether the vote is overdue. The first ballot shows how much time hashing needs."""
         return now - self._began > least_s + 3 * (self._first_s or 0.0)

@@ -14,7 +14,7 @@ class Wall:
 
     def __init__(self) -> None:
         self.stands = False
-        """The proven member now vouches alone."""
+        """Whether the wait is over, so that the one proven member may vouch alone."""
         self._since = math.inf
         self._last = self._before = "", -math.inf
         """Who last vouched alone, and when. The second is of earlier pulls only."""
@@ -23,7 +23,7 @@ class Wall:
         self.stands, self._since, self._before = False, now, self._last
 
     def watch(self, proven_member: str | None, now: float) -> None:
-        """`proven_member` answers, and no connection gets through to the others."""
+        """Notes the only proven member that can be reached, or None if that is not the case."""
         if proven_member is None:
             self._since = now
         elif proven_member == self._before[0] and now - self._before[1] < _FRESH_S:

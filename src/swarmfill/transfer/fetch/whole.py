@@ -24,14 +24,17 @@ log = logging.getLogger(__name__)
 
 MAX_RETRIES = 6
 _MAX_MISSES = 40
-"""Tries that end before any shard has come. Joiners that want the same room cause some."""
+"""The most attempts that may end before any shard has come, as when joiners compete for room."""
 _INSISTENCE = 3
 """After so many tries, a checkpoint makes do with the one proven member that it can dial."""
 _LAYOUTS = 2
-"""After more, the layout is taken to change at every step."""
+"""After more layouts than this, the layout is taken to change at every step."""
 _LONGEST_MARGIN_S = 2.5
 _TRIAL_S, _LONG_STAY_S = 1.0, 10.0
-"""A stay is timed over the first, and given up for larger pools if the rest needs the second."""
+"""When donors pause at a step for a pull, which is a stay, its rate is measured for `_TRIAL_S`.
+
+If the rest would take over `_LONG_STAY_S`, the pull asks for larger pools instead.
+"""
 _HICCUPS = 2
 """After a trial that was passed, this many slow ones in a row may be a short outage."""
 _TRICKLE_S = 120.0
@@ -51,7 +54,7 @@ class Whole(Join):
         self._vote: Vote | None = None
         self._failures = self._misses = 0
         self._layouts: set[bytes] = set()
-        """Those that it has tried."""
+        """The layouts that this pull has tried."""
         self._described: dict[Member, bytes] = {}
         """The layout that each has last described."""
         self._refreshed: set[tuple[Member, int]] = set()
@@ -163,7 +166,7 @@ class Whole(Join):
         return dataclasses.replace(self.account.pulled(ledger, *found), versions=outline.versions)
 
     def _is_sure(self, choice: Choice, planner: Planner, vote: Vote) -> bool:
-        """Nothing is written until the step is held, or a donor is overdue and may be replaced."""
+        """Whether the state may be written: the step is held, or a donor is overdue."""
         if choice.shared and not vote.root:
             return False
         donors = planner.donors.values()
@@ -176,7 +179,7 @@ class Whole(Join):
         return covered or not (choice.holds or choice.stay) or self.now > choice.overdue_at
 
     def _open(self, choice: Choice, compares: bool) -> Task[tuple[Outline, dict[int, bytes]]]:
-        """Also gives the hashes of the blocks that need not be fetched."""
+        """Opens the load. Returns the outline, and the hashes of the blocks that it may reuse."""
         outline = yield from self._get_outline(wire.Describe(choice.step, True))
         if outline.layout != choice.shape.layout:
             raise Restart("the layout has changed")
@@ -190,7 +193,7 @@ class Whole(Join):
         return outline, self._own[1]
 
     def _matches(self, outline: Outline, vote: Vote) -> Task[bool]:
-        """Waits for every shard, and for the verdict."""
+        """Waits for every shard and for the vote, and returns whether the roots match."""
         while not self._ledger.landed:
             yield from self._offer()
             yield from self._wait()
@@ -257,7 +260,7 @@ class Whole(Join):
     # Other joiners.
 
     def _ordered(self, choice: Choice) -> Mapping[str, Sequence[int]]:
-        """Joiners have something to give each other only if each fetches in an order of its own."""
+        """Shuffles each donor's shards, so that joiners have different ones to give each other."""
         if not self.roster.terms.address:
             return choice.holds
         return {name: self._chance.sample(own, len(own)) for name, own in choice.holds.items()}
@@ -322,7 +325,7 @@ class Whole(Join):
                 member.line.send(wire.Stay(None))
 
     def _renew_stay(self, step: int) -> None:
-        """Only while the pull advances, so that one that hangs holds no trainer for long."""
+        """Renews the donors' stay, but only while the pull advances, so a hung one frees them."""
         (then, before), left = self._stayed, sum(self._ledger.left)
         donors = [each for each in self.roster.donors if self._may_supply(each)]
         early = left and all(each.position and each.position.step < step for each in donors)
@@ -343,11 +346,11 @@ class Whole(Join):
 
     @property
     def _has_snapshots(self) -> bool:
-        """The donors can keep a step for this pull while they train on."""
+        """Whether the donors can keep a step for this pull while they train on."""
         return all(m.position and m.position.saved is not None for m in self.roster.donors)
 
     def _require_pace(self, left_bytes: int) -> None:
-        """A pull whose blocks take longer than a stay lasts may hold training up only briefly."""
+        """Gives up a pull that trickles so slowly that training would wait for minutes."""
         read_bytes = sum(each.line.counters.read_bytes for each in self.roster.members.values())
         then, before, read_then = self._landing
         if left_bytes != before or not self._sink:
@@ -362,7 +365,7 @@ class Whole(Join):
                 raise Restart(reason) if self._trickles < 2 else self._refusal(reason)
 
     def _would_stay_long(self, choice: Choice) -> bool:
-        """And the donors have the memory to hold the step instead."""
+        """Whether the stay would be long, and the donors could hold the step in memory instead."""
         (then, before), left = self._trial, sum(self._ledger.left)
         if not self._sink or left > before:
             self._trial, self._hiccups_left = (self.now, left), 0
@@ -403,5 +406,5 @@ class Whole(Join):
 
 
 def _has_parts(member: Member) -> bool:
-    """Joiners then tell each other what they lack by the shards of the parts, which are others."""
+    """Whether the member serves in parts. Its shards are then numbered unlike a whole pull's."""
     return bool(member.opened and not member.opened.obstacle)

@@ -30,8 +30,7 @@ class Witnessing(Join):
         self._roots: dict[int, dict[str, bytes]] = {}
 
     def roots(self, count: int) -> Task[tuple[int, list[bytes]]]:
-        """A step from `min_step` on, and its root from `count` proven members, or from all that
-        answer."""
+        """Returns a step from `min_step` on, and its root from up to `count` proven members."""
         roster, began, first_at = self.roster, self.now, None
         while True:
             yield from self._wait()
@@ -58,7 +57,9 @@ class Witnessing(Join):
                 raise self._refusal(f"no proven member vouched for step {least} or a later one")
 
     def _patience_s(self) -> float:
-        """Short unless an answer is on its way, since the caller is deaf to audits meanwhile."""
+        """How long to wait. It is short unless an answer is near, as audits go unheard
+        meanwhile.
+        """
         silent = (m for m in self.roster.members.values() if m.promising and not m.opened)
         return LAST_VOTE_S if any(m.line.rtt_s < math.inf for m in silent) else NEIGHBOR_WAIT_S
 
@@ -70,8 +71,7 @@ class Witnessing(Join):
 
 
 class Describing(Join):
-    """Asks a proven member for its description. It needs only ticks, so that nobody waits for
-    it."""
+    """Asks a proven member for its description. It runs on ticks alone, so nobody waits for it."""
 
     describer: str | None = None
     """The name of the only member to ask, if a proven member will not do."""

@@ -31,7 +31,7 @@ from swarmfill.transfer.ticks import Coalesced
 
 MAX_CONNECTIONS = 256
 MAX_STREAMS = 256
-"""Shared among the joiners, though each gets a few."""
+"""The streams that all joiners share. Each still gets a few if these are used up."""
 MAX_UNSENT_BYTES = 1 << 20
 """A joiner that asks for more while this much is still queued for it is not reading."""
 _OVERTAXED_RATE = 400e6
@@ -50,7 +50,7 @@ class DonorStatistics(msgspec.Struct, frozen=True):
     """The steps of which some shards are held."""
     streams: int
     part_bytes: int = 0
-    """As `PoolMade` has it."""
+    """The size of the largest part group. 0 if the state is pulled whole."""
 
 
 @dataclass(eq=False)
@@ -130,8 +130,7 @@ class Donor:
         self._settling.request()
 
     def _hear_reader(self) -> None:
-        """A few messages at a time, since a state reader that is copying sends them without a
-        pause."""
+        """Reads only a few messages, since a busy state reader sends them without a pause."""
         try:
             for _ in range(_READER_BATCH):
                 message, memory = shared.receive(self._channel)
@@ -165,7 +164,7 @@ class Donor:
     async def _serve(self, link: Link) -> None:
         if len(self._connections) >= MAX_CONNECTIONS:
             return
-        # As it was accepted: a timeout in the handshake shrinks this window, and no stream's.
+        # Read this now: a timeout in the handshake shrinks this link's window, but no stream's.
         self._connections.add(connection := _Connection(link, link.is_paced))
         self._settling.request()  # For the tick, which ends silent connections.
         try:
@@ -221,7 +220,10 @@ class Donor:
         return [*(each.outlet for each in self._connections if each.outlet), *self._closing]
 
     def _seat(self, connection: _Connection, key: bytes, joining: bool) -> _native.Outlet:
-        """Those that have yet to join take no streams from one that does."""
+        """Gives a connection its outlet and its share of the streams.
+
+        Connections that are only warming up take no streams from one that is `joining`.
+        """
         rivals = (
             each for each in self._connections - {connection} if not (joining and each.warmup)
         )
@@ -251,7 +253,7 @@ class Donor:
         return wire.PING_S if self._connections else None
 
     def _throttle(self, now: float) -> None:
-        """A crowd shares the NIC's queue, which the pacer looks after."""
+        """Throttles a lone joiner. Several share the NIC's queue, which the pacer looks after."""
         served = [(s.session, s.outlet) for s in self._connections if s.session and s.outlet]
         for session, outlet in served:
             if len(served) > 1:
@@ -311,7 +313,7 @@ class Donor:
 
 
 def _is_slow(rates: list[float]) -> bool:
-    """A burst's handshakes make any donor slow at first, but only a full link does so steadily."""
+    """Whether the rate is steadily low, as on a full link. Handshakes lower it only briefly."""
     latest = rates[-_STEADY_TICKS:]
     steady = len(latest) == _STEADY_TICKS and 3 * min(latest) > max(latest)
     return (steady or len(rates) == _RATE_TICKS) and max(rates) < _OVERTAXED_RATE

@@ -16,7 +16,7 @@ Runs = tuple[tuple[int, int], ...]
 
 
 def batches(items: Iterable[T], sizes_bytes: Iterable[int]) -> Iterator[tuple[T, ...]]:
-    """Each fits one message."""
+    """Splits items into batches that each fit one message."""
     ends = zip(itertools.accumulate(sizes_bytes), items, strict=True)
     for _, batch in itertools.groupby(ends, lambda pair: pair[0] >> 16):
         yield tuple(item for _, item in batch)
@@ -27,7 +27,7 @@ class Message(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
 
 
 class Read(Message, frozen=True):
-    """Of any step from `step` on, or of that `exact` one. Its last answer may be `Missed`."""
+    """A read at any step from `step` on, or that `exact` one. It may end with `Missed`."""
 
     serial: int
     join: bytes
@@ -43,7 +43,7 @@ class Copy(Read, frozen=True):
     shards: tuple[int, ...]
     slots: tuple[int, ...]
     yields: bool = False
-    """If it comes during a step, it is done in one piece or not at all, so nobody waits for it."""
+    """Whether the copy is cancelled if the step ends first, so that the trainer never waits."""
     part_group: int = 0
 
 
@@ -57,8 +57,7 @@ class Hash(Read, frozen=True):
 
 
 class Watch(Read, frozen=True):
-    """The roots of these part groups at every step, until it is dropped or its serial comes
-    again."""
+    """Hash these part groups at every step, until the read is dropped or replaced."""
 
     layout: bytes
     part_groups: tuple[int, ...]
@@ -92,7 +91,7 @@ class Published(Message, frozen=True):
     lacking: tuple[tuple[int, int], ...] | None = None
     """If it is still joining, or is damaged: the shards that it cannot give."""
     at: float | None = None
-    """When, if that may be well before it is heard."""
+    """When it was published, which may be well before this message is read."""
     apply_s: float = 0.0
     versions: Versions = UNVERSIONED
     snapshots: dict[int, Runs] | None = None
@@ -100,7 +99,7 @@ class Published(Message, frozen=True):
 
 
 class Claimed(Message, frozen=True):
-    """As `wire.Reached` has them."""
+    """The part groups that this joiner is fetching from the members for its peers."""
 
     part_groups: tuple[int, ...]
 
@@ -122,9 +121,9 @@ class PoolMade(Message, frozen=True):
     most: int
     obstacle: str
     part_bytes: int = 0
-    """Of the largest part that a joiner rolls in. 0 if the state is pulled at one step."""
+    """The size of the largest part group. 0 if the state is pulled whole."""
     own_bytes: int = 0
-    """Of the parts that the library itself allocates. 0 if any of the state is on a device."""
+    """The size of the parts that the library allocates. 0 if any of the state is on a device."""
 
 
 class Resized(Message, frozen=True):
@@ -154,7 +153,7 @@ class Described(Message, frozen=True):
 
 
 class Rooted(Message, frozen=True):
-    """With no roots, the layout that is watched is not the state's."""
+    """The roots that were asked for. They are empty if the state has another layout."""
 
     serial: int
     step: int

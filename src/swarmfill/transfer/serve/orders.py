@@ -45,7 +45,7 @@ class SinkOrders:
     layout: bytes
     holds: dict[int, HeldShard] = field(default_factory=dict)
     answers: dict[int, int | None] = field(default_factory=dict)
-    """By ticket: what it has yet to be told."""
+    """The answers that the joiner has yet to be sent, by ticket."""
     other_layout: bool = False
 
 
@@ -65,7 +65,7 @@ class _Take:
     terms: wire.Take
     since: float
     reads: set[int] = field(default_factory=set)
-    """Those that it needs, and that could still miss their step."""
+    """The reads that this take needs, and that could still miss their step."""
 
     @property
     def holds(self) -> list[HeldShard]:
@@ -77,7 +77,7 @@ class _Take:
         return None if copy.step is None else max(copy.step, self.terms.step)
 
     def settle(self, read: int) -> None:
-        """It no longer waits for this read. After the last, it is answered."""
+        """Stops waiting for this read. After the last one, the take is answered."""
         if self.reads == {read}:
             steps = (self.label(hold.copy) for hold in self.holds if hold.copy)
             self.account.answers[self.terms.ticket] = next(
@@ -89,7 +89,7 @@ class _Take:
 @dataclass(eq=False)
 class _Read:
     copies: dict[int, ShardCopy]
-    """Those that the state reader has yet to fill."""
+    """The copies that the state reader has yet to fill, by shard."""
     takes: list[_Take] = field(default_factory=list)
     dropped: bool = False
 
@@ -99,10 +99,10 @@ class Orders:
         self._serials, self._tell = serials, tell
         self.pool: ShardPool | None = None
         self.step: int | None = None
-        """The last that was published."""
+        """The last step that was published."""
         self.versions = UNVERSIONED
         self.past_steps: Collection[int] = ()
-        """Those that the state reader has snapshots of."""
+        """The earlier steps of which the state reader has snapshots."""
         self._waiting: list[_Take] = []
         self._reads: dict[int, _Read] = {}
         self._shipments: dict[Outlet, dict[int, ShardCopy]] = {}

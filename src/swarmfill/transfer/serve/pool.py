@@ -11,9 +11,12 @@ from swarmfill.transfer.division import shard_bytes
 from swarmfill.transfer.serve.ipc import PoolMade
 
 _USUAL_SHARE = 12
-"""Of a state with parts. It holds what the links carry during an `apply`, and a large part."""
+"""A state with parts gets a pool of one over this of its size.
+
+That holds what the links carry during an `apply`, and a large part.
+"""
 _GRANTED_SHARE = 8
-"""A crowd is bound by room, so it gets more wherever a budget says that there is more."""
+"""The same divisor where a budget allows more. Room is what limits a crowd of joiners."""
 _LEAST_BYTES = 128 << 20
 """What a far link of 10 Gbps has in flight."""
 
@@ -27,7 +30,7 @@ class Sizes(NamedTuple):
     most: int
 
     def within(self, size_bytes: float) -> Sizes:
-        """The pool has addresses for `most` from the start, which `ulimit -v` counts."""
+        """Caps the sizes, since the pool maps `most` slots at once, and `ulimit -v` counts that."""
         most = max(1, int(min(self.most, size_bytes / self.slot_bytes)))
         return Sizes(self.slot_bytes, min(self.usual, most), min(self.spare, most), most)
 
@@ -35,7 +38,7 @@ class Sizes(NamedTuple):
 def sizes(
     state_bytes: int, shards: int, parted: bool, budget_bytes: int | None, on_device: bool = False
 ) -> Sizes:
-    """For a state of so many shards. An opaque one has to be held whole for a join."""
+    """Sizes the pool for a state. A state without parts has to be held whole for a join."""
     slot_bytes = shard_bytes(state_bytes)
     most = 2 * shards if budget_bytes is None else min(2 * shards, -(-budget_bytes // slot_bytes))
     usual_bytes = max(state_bytes // _USUAL_SHARE, _LEAST_BYTES)
@@ -56,7 +59,7 @@ class ShardCopy:
     layout: bytes
     shard: int
     step: int | None = None
-    """One at which its bytes are current: their version, unless it was ordered ahead."""
+    """A step at which its bytes are current: their version, unless it was ordered ahead."""
     size: int = 0
     hashes: bytes | None = None
     """None until the state reader has copied it."""
@@ -93,7 +96,7 @@ class ShardPool:
         self.ready = ready
 
     def shrink(self) -> bool:
-        """To its usual size, if nothing lies beyond that."""
+        """Shrinks the pool to its usual size. Returns False if a slot beyond that is in use."""
         kept = [slot for slot in self._free if slot < self.made.usual]
         if self.free - len(kept) < self.ready - self.made.usual:
             return False
@@ -118,13 +121,13 @@ class ShardPool:
         return copies
 
     def date(self, copy: ShardCopy, step: int | None) -> None:
-        """Others can share it from now on."""
+        """Records a copy's step, so that other joiners can share it."""
         if copy.step is None and step is not None:
             copy.step = step
             self.copies.setdefault((copy.layout, step), {}).setdefault(copy.shard, copy)
 
     def forget(self, copy: ShardCopy) -> None:
-        """Nobody else is to share it."""
+        """Stops offering a copy to other joiners."""
         key = copy.layout, copy.step or 0
         if (same := self.copies.get(key, {})).get(copy.shard) is copy:
             del same[copy.shard]

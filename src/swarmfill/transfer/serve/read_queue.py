@@ -62,20 +62,20 @@ class ReadQueue:
 
     def __init__(self) -> None:
         self.window: Window | None = None
-        """It stays through an update that `spares` some reads, and serves those."""
+        """The published step. It stays open through an update, for the reads that it `spares`."""
         self.oldest = -1
         """No earlier step will be published."""
         self._versioned: bytes | None = None
         """The layout of the last step's versions, if it had any."""
         self.stay: tuple[int, ...] = ()
         self.wanted: dict[int, frozenset[int]] = {}
-        """For those of the `stay` that a snapshot would do for: the shards yet to be sent."""
+        """For each step in `stay` that a snapshot could serve, the shards yet to be sent."""
         self.snapshots: dict[int, Window] = {}
         """By step."""
         self.reads: dict[int, _Read] = {}
 
     def open(self, window: Window) -> None:
-        """What is asked for by now has the whole step, so the trainer waits for it if it must."""
+        """Opens a step. Queued reads have all of it to run in, so they no longer give way."""
         self.window, self.oldest = window, window.reader.step
         self._versioned = window.versions.layout if window.versions.steps else None
         window.snapshot_for = self.snapshot_for
@@ -129,8 +129,11 @@ class ReadQueue:
         return None
 
     def next_copies(self) -> tuple[Window, list[tuple[ipc.Copy, int]], bool] | None:
-        """Each is a read, and a place in its list of shards. Then whether it gives way, and so
-        is still among the `reads`."""
+        """Returns the next batch to copy: its window, its shards, and whether it gives way.
+
+        Each shard is a read and an index into that read's shards. A read that gives way stays in
+        `reads`.
+        """
         found = [(w, r, r.terms) for w, r in self._ready() if isinstance(r.terms, ipc.Copy)]
         if not found:
             return None
@@ -165,7 +168,7 @@ class ReadQueue:
         return not self._is_over(window) and (not window.ending or window.reader.step in self.stay)
 
     def _is_over(self, window: Window) -> bool:
-        """Its update may have begun."""
+        """Whether the update that ends this window may have begun."""
         return window.reader.step < self.oldest
 
     def _has(self, read: ipc.Read) -> bool:
@@ -175,7 +178,7 @@ class ReadQueue:
         return window.has(read) and (not self._is_over(window) or window.spares(read))
 
     def _has_gone(self, read: ipc.Read) -> bool:
-        """During an update, only the next step's versions may show that."""
+        """Whether the read's step has passed. During an update, that may not be known yet."""
         if self.snapshot_for(read):
             return False
         versioned = isinstance(read, ipc.Copy) and read.layout == self._versioned

@@ -78,7 +78,7 @@ class ShardServer:
         """Joiners that are still in their handshakes."""
         self._published: ipc.Published | None = None
         self._joiners: deque[str] = deque(maxlen=_PEERS)
-        """The latest, by address. Those who are done have all of the state, and an idle link."""
+        """The latest joiners' addresses. Those that are done have the state and an idle link."""
         self._claims: tuple[int, ...] = ()
         self._cadence = _Cadence()
         self._trouble = ""
@@ -128,7 +128,7 @@ class ShardServer:
             self._inquiries.close(session)
 
     def ask(self, session: Session, question: wire.Question, now: float) -> None:
-        """Raises `ProtocolError`."""
+        """Handles one of a joiner's questions. Raises `ProtocolError` if it sends too many."""
         if session not in self.sessions:
             return  # It crossed our refusal.
         match question:
@@ -318,7 +318,7 @@ class ShardServer:
         session.opened, session.opened_at = opened, now
 
     def _tell_reached(self, session: Session, reached: wire.Reached) -> None:
-        """The room changes many times in a step, and the versions do not."""
+        """Sends `Reached` if it has changed, leaving out versions that the joiner already has."""
         if not (before := session.reached) or _gist(before) != _gist(reached):
             session.reached = reached
             repeats = before and before.versions == reached.versions != UNVERSIONED
@@ -368,7 +368,7 @@ class ShardServer:
 def _with_snapshot(
     reached: wire.Reached, published: ipc.Published, stay: int | None
 ) -> wire.Reached:
-    """To a pull whose step a snapshot keeps, the donor stays at that step."""
+    """Reports the snapshot's step as the donor's own, to the pull that the snapshot is for."""
     if published.snapshots is None:
         return reached
     if stay is None or stay not in published.snapshots:
@@ -377,7 +377,7 @@ def _with_snapshot(
 
 
 def _gist(reached: wire.Reached) -> object:
-    """Without the ages, which the joiner can work out."""
+    """Returns what matters of a `Reached`, without the ages, which the joiner can work out."""
     kept = [(each.step, each.shards) for each in reached.kept]
     return (
         reached.step,

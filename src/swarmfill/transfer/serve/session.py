@@ -29,7 +29,7 @@ class Session:
     """The joiner is on the donor's own machine."""
     account: SinkOrders | None = None
     replies: dict[tuple[type, int], tuple[ipc.Message, bytes]] = field(default_factory=dict)
-    """By the kind of read and its exact step. They serve those who share that step."""
+    """Cached replies, by kind of read and step, for other joiners at the same step."""
     beside: tuple[str, ...] = ()
     """The addresses of the workers that were on the joiner's machine when it came."""
     reserved: int = 0
@@ -38,10 +38,10 @@ class Session:
     stay: int | None = None
     stay_until: float = 0.0
     wanted: wire.Runs = ()
-    """As its `Stay` has them."""
+    """The shards that its latest `Stay` still wants."""
     opened: wire.Opened | None = None
     reached: wire.Reached | None = None
-    """As it was last told."""
+    """The last `Opened` and `Reached` that the joiner was sent."""
     opened_at: float = 0.0
     steering: Steering | None = None
     throttle: Throttle = field(default_factory=Throttle)
@@ -53,11 +53,11 @@ class Session:
 
     @property
     def may_stay(self) -> bool:
-        """Training waits for a checkpoint or a worker that nothing else can serve."""
+        """Whether this pull may have training wait for it, if nothing else can serve it."""
         return self.request.salvage or bool(self.request.address) or self.drifted
 
     def steer(self, steering: Steering) -> None:
-        """At the rate that the joiner asks for, or at the throttle's if that is lower."""
+        """Sends at the rate that the joiner asks for, or at the throttle's if that is lower."""
         self.steering = steering
         if self.outlet:
             rate = min(steering.rate or math.inf, self.throttle.rate)
@@ -66,7 +66,7 @@ class Session:
             )
 
     def observe(self, now: float, path: Path | None) -> None:
-        """Without a path it is not throttled."""
+        """Updates the throttle from the path's counters. None turns the throttle off."""
         before = self.throttle.rate
         if path:
             self.throttle.observe(now, path)

@@ -28,7 +28,7 @@ _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 
 def send(channel: socket.socket, message: ToReader | ToDonor, fds: Sequence[int] = ()) -> None:
-    """If the other end has gone, its reader is the one to notice."""
+    """Sends a message. Errors are ignored, since `receive` notices if the other end has gone."""
     with contextlib.suppress(OSError):
         socket.send_fds(channel, [msgspec.msgpack.encode(message)], fds)
 
@@ -86,10 +86,10 @@ def _map(fd: int, access: int) -> mmap.mmap:
 
 
 def _disown() -> None:
-    """A child gives up the memory and keeps the addresses.
+    """Unmaps the memory in a forked child, but keeps its addresses reserved.
 
-    With MADV_DONTFORK it would use them again, and freeing its copy of a mapping's object would
-    then unmap its own data.
+    With MADV_DONTFORK the child would use them again, and freeing its copy of a mapping's object
+    would then unmap its own data.
     """
     for memory in _mappings:
         if not memory.closed:

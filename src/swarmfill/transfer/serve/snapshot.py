@@ -32,7 +32,7 @@ class Snapshot:
         return self._copies.keys()
 
     def bytes_needed(self, part_groups: Iterable[int], wanted: Set[int]) -> int:
-        """For all of its copies, once an update has written these."""
+        """The size of all the snapshot's copies, once an update has written these part groups."""
         shards = (self._written | self._shards_of(part_groups)) & wanted
         return len(shards) * self._whole.shape.shard_bytes
 
@@ -42,7 +42,7 @@ class Snapshot:
         self.lost = self.lost | (self._written - wanted)
 
     def save(self, reading: threading.Lock) -> None:
-        """A read that holds the lock may have begun on the state itself, so this waits for it."""
+        """Copies the shards that are about to be written, and waits for any read under way."""
         shards = sorted(self._written - self.lost - self._copies.keys())
         ranges = list(map(self._whole.shard, shards))
         try:

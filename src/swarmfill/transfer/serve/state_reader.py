@@ -34,7 +34,7 @@ _BRIEF_S = 0.1
 _REMEMBERED_JOINS = 256
 
 _GivesUp = Callable[[float], bool]
-"""Is told since when the trainer has waited."""
+"""Given when the trainer began to wait, says whether it should stop waiting."""
 
 
 def _never(_: float) -> bool:
@@ -120,8 +120,9 @@ class StateReader:
     def changing(
         self, gives_up: _GivesUp = _never, touched: frozenset[int] | None = None
     ) -> Iterator[None]:
-        """Waits for what is left of any read. Nothing is read again until `publish`, but for the
-        part groups of the published versions that are not `touched`.
+        """Spans an update, after waiting for the reads under way.
+
+        Until `publish`, only the part groups that are not `touched` are read.
 
         Once it `gives_up` on a stay, the pulls under way lose this donor.
         """
@@ -223,7 +224,7 @@ class StateReader:
         self._queue.snapshots[window.reader.step] = window
 
     def _snapshots(self) -> Iterator[tuple[StepReader, Snapshot, frozenset[int]]]:
-        """Each with the shards that may still be read. It needs the lock."""
+        """Yields each snapshot, with the shards that may still be read. Hold the lock."""
         queue = self._queue
         for step, window in queue.snapshots.items():
             reads = [each.terms for each in queue.reads.values()]
@@ -347,7 +348,7 @@ class StateReader:
         return None
 
     def _witness(self, window: Window, wanted: dict[ipc.Watch, list[int]]) -> None:
-        """A trainer that has been asked to stay is not given way to, since it waits anyway."""
+        """Hashes for the watchers. It gives way to the trainer, unless that is waiting anyway."""
         yields = self._interruptions < _INTERRUPTIONS and window.reader.step not in self._queue.stay
         done = window.reader.witness(wanted, yields)
         if not yields:

@@ -26,7 +26,7 @@ from swarmfill.transfer.store import HostStore, store_of
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 _COPY_THREADS = max(4, blocks.cores() // 4)
-"""A copy takes cores and memory bandwidth from training, so it has more only if that waits."""
+"""A copy takes cores and bandwidth from training, so it gets more only while training waits."""
 _ROOT_BYTES = 24
 _LOOK_AGAIN_S = 0.01
 
@@ -166,7 +166,7 @@ class StepReader:
 
     @property
     def is_laid_out(self) -> bool:
-        """It holds the step's buffers, and needs nothing more of the state to copy them."""
+        """Whether it holds the step's buffers, and so can copy without walking the state."""
         return self._store is not None and "layout" in vars(self)
 
     @property
@@ -177,7 +177,7 @@ class StepReader:
         _ = self.layout, self.store
 
     def begin_snapshot(self) -> bool:
-        """False if the step cannot be kept so, or not without walking the state."""
+        """Starts a snapshot of this step. False if it cannot, or would have to walk the state."""
         if self.is_laid_out and self._guard and self.layout.parted and not self.snapshot:
             self.snapshot = Snapshot(self.store, self.layout.whole, self.layout.parted)
         return self.snapshot is not None
@@ -187,7 +187,7 @@ class StepReader:
 
     @contextlib.contextmanager
     def awaited(self, spared: Callable[[ipc.Read], bool]) -> Iterator[None]:
-        """Meanwhile the trainer is waiting to change the state, but for what is `spared`."""
+        """Spans the trainer's wait, and cancels the reads that give way, unless `spared`."""
         self._spared = spared
         for scan, read in list(self._yielding.items()):
             if not spared(read):
@@ -198,7 +198,10 @@ class StepReader:
             self._spared = None
 
     def copy(self, places: Sequence[tuple[ipc.Copy, int]], yields: bool) -> list[int]:
-        """Each is a read, and a place in its list of shards. Returns the reads that have ended."""
+        """Copies shards into the pool, and returns the serials of the reads that have ended.
+
+        Each of `places` is a read and an index into that read's shards.
+        """
         reads = {copy.serial: copy for copy, _ in places}
         first = places[0][0]  # One that yields is alone.
         failed = {n: missed for n, copy in reads.items() if (missed := self._objection(copy))}
@@ -273,7 +276,7 @@ class StepReader:
             self._send(ipc.Missed(read.serial))
 
     def witness(self, wanted: Mapping[ipc.Watch, list[int]], yields: bool) -> bool:
-        """The watches are of one layout. False if it gave way."""
+        """Sends the roots for watches of one layout. False if it gave way to the trainer."""
         first, roots = next(iter(wanted)), dict[int, bytes]()
         layout = first.layout
         if self._guard and layout == self._versions.layout and (sealed := self._guard.roots):
@@ -316,15 +319,18 @@ class StepReader:
         return Damaged(parted.shape.runs(guard.broken) if parted else ())
 
     def _attest(self) -> bytes:
-        """The root of the seals, if the state has any, once all of it has been checked."""
+        """Checks the whole state, and returns the root of its seals, or b"" if it has none."""
         self._require_sound(None)
         guard = self._guard
         roots = guard.attested_roots() if guard and not is_swapped(self.capture) else None
         return root_of_parts(roots) if roots else b""
 
     def _require_sealed(self, copy: ipc.Copy, span: Range, hashes: bytes) -> None:
-        """The copy was hashed as it was made, so this reads nothing. A shard of the state taken
-        whole has other blocks, and its puller compares them with a root that has been checked."""
+        """Checks a copied shard against its seal, by the hashes that were taken during the copy.
+
+        A shard of a whole pull has other blocks, and its puller compares them with a root that has
+        been checked.
+        """
         guard, block = self._guard, span.start // blocks.BLOCK_BYTES
         if not (guard and copy.layout == self._versions.layout) or is_swapped(self.capture):
             self._require_sound(())
@@ -332,7 +338,7 @@ class StepReader:
             raise self._damage(guard)
 
     def _unswapped(self, read: Callable[[], T]) -> T:
-        """A loop that has swapped other values in will have undone that when the step ends."""
+        """Repeats `read` until it runs with no other weights swapped in, or the step ends."""
         while True:
             while not self._ending and is_swapped(self.capture):
                 time.sleep(_LOOK_AGAIN_S)

@@ -39,13 +39,13 @@ class Warmup:
         outlet.pad(WARM_S)
 
     def tell_size(self, own_bytes: int) -> None:
-        """So that the joiner can map that memory meanwhile."""
+        """Tells the joiner how much memory the state needs, so that it can map that meanwhile."""
         if own_bytes and not self._has_told_size:
             self._has_told_size = True
             self._say(wire.Sized(own_bytes))
 
     def tick(self, now: float, state_bytes: int | None) -> bool:
-        """Without the state's size it pauses. Returns whether it should be called again soon."""
+        """Advances the warm-up, or pauses it if `state_bytes` is None. True while it goes on."""
         if self._done or not self._outlet.counters()[0]:
             return not self._done and now - self._began < _DIALING_S
         outlet, meter, going = self._outlet, self._meter, state_bytes is not None
