@@ -21,14 +21,14 @@ log = logging.getLogger(__name__)
 Values = NDArray[np.float32]
 
 NOTE = "buffers"
-"""Their key among the replicated state's plain values."""
+"""The buffers' key among the replicated state's plain values."""
 ROUNDING = 2.0**-6
 """More than a move loses on its way through a streaming sum, as a share of its size."""
 _FAR, _LEAST_FAULT = 100, 1e4
 """A move of so many times the median and the largest value is taken for a flipped bit. A buffer
 may start at zero and move on one worker alone, so no small move is."""
 LARGEST = 1e17
-"""No value or move is larger, or one could make a whole offer count as not finite."""
+"""The limit on any value or move. A larger one could make a whole offer count as not finite."""
 _LEAST_VALUES, _SHARE_OF_ROWS = 1 << 18, 4
 _SMALLEST = 1e-30
 """Processors treat subnormal numbers differently."""
@@ -39,7 +39,7 @@ class Windows(NamedTuple):
 
     values: int
     syncs: int
-    """Of a round, in which every value has its turn."""
+    """How many syncs a round has. Each value is carried by one of them."""
 
     @property
     def rows(self) -> int:
@@ -51,7 +51,7 @@ class Windows(NamedTuple):
 
 
 def too_large(sizes: Mapping[str, int], rows: int) -> list[str]:
-    """The largest buffers, without which the rest add little to a round of so many `rows`."""
+    """The buffers to leave out, so that the rest add little to a round of this many `rows`."""
     most, total = max(_LEAST_VALUES, rows // _SHARE_OF_ROWS), 0
     for size in sorted(sizes.values()):
         if (total := total + size) > most:
@@ -60,7 +60,7 @@ def too_large(sizes: Mapping[str, int], rows: int) -> list[str]:
 
 
 def stored(notes: Mapping[str, Any], sizes: Mapping[str, int]) -> Values | None:
-    """None if the state has none of these sizes, as an older checkpoint has not."""
+    """The group's values, or None if it has none of these sizes, as in an older checkpoint."""
     note = notes.get(NOTE)
     return np.frombuffer(note["values"], np.float32) if note and note["sizes"] == sizes else None
 
@@ -113,7 +113,7 @@ def advance(
     mean: NDArray[np.floating],
     senders: Mapping[str, tuple[Claim, float]],
 ) -> None:
-    """`senders` are in the mean, each with its weight. A move that is far out spoils all of it."""
+    """Adds the workers' mean move to the group's values, unless an outlier has spoiled it."""
     moves = {name: c.buffers for name, (c, _) in senders.items() if c.buffers or not c.idle}
     heard = {name: weight for name, (claim, weight) in senders.items() if not claim.muted}
     values = np.frombuffer(notes[NOTE]["values"], np.float32)

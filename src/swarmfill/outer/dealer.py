@@ -18,11 +18,14 @@ from swarmfill.updates.results import Update
 MOST_ROUNDS_OWED = 8
 """A worker that has missed one part's syncs for so many of its rounds starts again."""
 _LAG_S, _MOST_LAGGING = 5.0, 4
-"""A worker that has died is gone sooner, and its batches must wait for that to be blamed."""
+"""How long an absence must last to count as lag, and how many workers are named.
+
+A dead worker is removed sooner, so that its batches can still be blamed for the death.
+"""
 
 
 class Hand(NamedTuple):
-    """What one worker has been dealt."""
+    """One worker's lease of batches, and the workers that it sees lagging."""
 
     lease: Lease
     lagging: tuple[str, ...]
@@ -40,7 +43,7 @@ class Dealer:
         return Hand(self._lender.lease(name), tuple(lagging[:_MOST_LAGGING]))
 
     def deal(self, update: Update, outcome: Outcome) -> bool:
-        """Whether every batch has been trained on, and every part has carried that."""
+        """Settles and renews the leases. Returns whether all training is done and synced."""
         lender, schedule, headers = self._lender, self._schedule, outcome.headers
         working = {name: header for name, header in headers.items() if not header.hung}
         hung = headers.keys() - working.keys()

@@ -17,7 +17,7 @@ class Entry(NamedTuple):
     weight: float = 0.0
     """Of its offer. 0 if it has sent none."""
     offered: int = 0
-    """How many batches of the report's lease the offer holds, with those of earlier ones."""
+    """How many batches of the lease this offer covers, together with the earlier offers."""
     still: bool = False
     """It has not moved the part's rows for padding."""
     claim: Claim = Claim()
@@ -31,7 +31,7 @@ class Header(NamedTuple):
     loss: float = math.nan
     step_s: float = 0.0
     left_s: float = 0.0
-    """Until its trainer reaches the first of them."""
+    """The seconds until its trainer reaches the first of those syncs."""
     idle: bool = False
     """Its trainer's last commit had no gradient."""
     spoiled: bool = False

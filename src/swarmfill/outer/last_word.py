@@ -12,7 +12,7 @@ import struct
 from swarmfill.updates.results import Update
 
 PATIENCE_S = 10.0
-"""The group may have stopped, and the exception must still get out."""
+"""The longest wait for that step. The group may have stalled, and the exception must get out."""
 _MARK = b"\xc1the last word"
 _NOTE = struct.Struct(f"<{len(_MARK)}sI")
 
@@ -22,7 +22,9 @@ def note(batch_seed: int) -> bytes:
 
 
 def heard(update: Update) -> tuple[Update, bool]:
-    """The step with whoever said one as absent, and whether that is the last member's departure.
+    """Rewrites an update so that the senders of such a note count as absent.
+
+    Also returns whether this is the last member's departure.
 
     A worker may have been admitted meanwhile. The record that removes the speaker then follows.
     """

@@ -26,11 +26,11 @@ class Sync(NamedTuple):
 class Outcome(NamedTuple):
     headers: Mapping[str, Header]
     syncs: Sequence[Sync] = ()
-    """In order. There is none if no trainer had reached the first, or if that one was put off."""
+    """The syncs in order. Empty if no trainer had reached the first, or if it was put off."""
     put_off: Screening | None = None
     """Why the sync after those must be sent again, if it was due."""
     memory: Memory = Memory.of(1)
-    """As the step's screenings have left it."""
+    """The screening's memory after this step."""
     finished: bool = False
     """The sampler has nothing left, and every part has carried all that was trained."""
 
@@ -56,5 +56,5 @@ class Outcome(NamedTuple):
         return sum(weight * loss for weight, loss in known) / total if known else math.nan
 
     def _weights(self) -> dict[str, float]:
-        """Of each contributor's latest offer."""
+        """The weight of each contributor's latest offer."""
         return {name: entry.weight for sync in self.syncs for name, entry in sync.counted.items()}

@@ -23,7 +23,7 @@ class Packer:
         """It is kept, since a fresh page costs more than the copy into it."""
 
     def pack(self, offers: Sequence[tuple[Rows | None, float]]) -> tuple[Rows | None, float]:
-        """From each sync's rows and weight. The result holds until the next call."""
+        """Packs each sync's rows and weight into one. The result is valid until the next call."""
         if not (sent := [(rows, weight) for rows, weight in offers if rows is not None]):
             return None, 0.0
         if len(offers) == 1:

@@ -43,7 +43,7 @@ class Progress:
         timings: Mapping[str, Timing],
         held: Collection[str] = (),
     ) -> Trainers:
-        """A step has `trained` if it has applied any offer. Those of the `held` do not count."""
+        """Notes a step, which has `trained` if it applied any offer, and returns the status."""
         if trained or self._trained_step is None:
             self._trained_step = step
         if known := [each.step_s for each in timings.values() if each.step_s]:

@@ -38,7 +38,7 @@ class Schedule:
 
     @property
     def stride(self) -> float:
-        """Inner steps from one sync to the next."""
+        """The number of inner steps from one sync to the next."""
         return self.inner_steps / self.parts
 
     @property
@@ -47,7 +47,7 @@ class Schedule:
         return 2 * (self.overlap + math.ceil(self.stride)) + 2
 
     def most_syncs(self, offer_bytes: int) -> int:
-        """How many one step of the group may carry.
+        """How many syncs one step of the group may carry.
 
         Its first sync waits until the last is due, and then as long again for the sum. That must
         fit into the overlap with room to spare.

@@ -41,13 +41,13 @@ class Claim(NamedTuple):
     offer: Offered | None = None
     sent: bool = False
     largest: Offered = Offered()
-    """Of its latest offer for each part, whether that counted or not."""
+    """The largest of its latest offers for each part, whether they counted or not."""
     vouched: float = 0.0
     """The size up to which the offer is known to be the data's doing."""
     last: bool = False
     """It will take no further step before it needs an answer."""
     idle: bool = False
-    """Its trainer has no gradients, so it has no say."""
+    """Its trainer has no gradients, so it is left out of the median."""
     coming: bool = False
     """Its trainer is at work, and has yet to reach this sync."""
     life: int = 0
@@ -82,15 +82,15 @@ class Standing(NamedTuple):
 
 
 class Memory(NamedTuple):
-    """Replicated."""
+    """The replicated history that screenings go by: the usual sizes, and each worker's record."""
 
     medians: tuple[Offered, ...]
-    """By part, of the last offers that counted."""
+    """For each part, the median of the last offers that counted."""
     standings: Mapping[str, Standing] = {}
 
     @classmethod
     def of(cls, parts: int, stored: Mapping[str, Any] | None = None) -> Memory:
-        """From what `plain` gave. A new run and an older checkpoint have none."""
+        """Rebuilds it from what `plain` gave. A new run and an older checkpoint have none."""
         if not stored:
             return cls((Offered(),) * parts)
         standings = {name: Standing(*each) for name, *each in stored["standings"]}
@@ -106,7 +106,7 @@ class Memory(NamedTuple):
         return self._replace(standings={n: s for n, s in self.standings.items() if n in members})
 
     def heard(self, claims: Mapping[str, Claim]) -> Memory:
-        """A worker that comes back under its old name may run another program."""
+        """Forgets the workers that have restarted, since they may now run another program."""
         standings = self.standings.items()
         return self.among({n for n, s in standings if n not in claims or claims[n].life == s.life})
 
@@ -128,11 +128,11 @@ class Memory(NamedTuple):
         return min(limit, self.medians[part].size or limit) if self._lasts(name, life) else limit
 
     def discount(self, name: str, life: int = 0) -> float:
-        """Of its offers' weight."""
+        """The factor on this worker's weight, which is lower after a round of clipping."""
         return 1 / FACTOR if self._lasts(name, life) else 1.0
 
     def _lasts(self, name: str, life: int) -> bool:
-        """It has been clipped for a whole round. A rare sample reaches each part only once."""
+        """Whether it has been clipped for a whole round, which one rare sample cannot cause."""
         return self.holds(name, life) and self.standings[name].clips == len(self.medians)
 
     def trusts(self, name: str) -> bool:
@@ -173,7 +173,7 @@ def judge(
     absent: Collection[str] = (),
     dealt: bool = True,
 ) -> Screening:
-    """Of one part's sync. `claims` has each trainer that answered, and `absent` the others.
+    """Screens one part's sync. `claims` has each trainer that answered, and `absent` the others.
 
     The batches are `dealt` if the run has a sampler.
     """
@@ -184,7 +184,7 @@ def judge(
     if _lacks_voters(memory, voters):
         return Screening(memory, put_off=True)
     crowd = max([len(voters), *(each.crowd for each in memory.standings.values() if each.held)])
-    # Those that have left still vote on the held, whom their going would make a majority.
+    # Workers that have left still count against the held, or those could become the majority.
     gone = {f" {at}": Claim() for at in range(crowd - len(voters))}
     for_others = _medians(memory, part, voters)
     for_held = _medians(memory, part, voters | gone) if gone else for_others
@@ -268,9 +268,9 @@ def announce(screening: Screening, when: str) -> None:
 
 
 def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
-    """Whoever is first at a run's first sync would be its own median.
+    """Whether a run's first sync must wait, since the first worker would be its own median.
 
-    So that sync waits for a majority, and for everybody if the first ones disagree.
+    It waits for a majority, and for everybody if the first ones disagree.
     """
     if any(each.size for each in memory.medians):
         return False
@@ -282,7 +282,7 @@ def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
 def _medians(
     memory: Memory, part: int, voters: Mapping[str, Claim]
 ) -> tuple[Callable[[int], float], ...]:
-    """With every allowance, then with none for this part, and with none for the largest part."""
+    """Returns three medians: a lenient one, a strict one for this part, and one for the largest."""
     stand_in, claims = max(memory.medians), voters.values()
     return (
         _usual(memory, voters),
@@ -327,7 +327,7 @@ def _in_proportion(votes: list[Offered]) -> Callable[[int], float]:
 
 
 def _median(sizes: list[float]) -> float:
-    """In a pair it is the lower. With nothing to compare, no offer is too large."""
+    """The lower median. With nothing to compare, it is infinite, so no offer is too large."""
     return statistics.median_low(sizes) if sizes else math.inf
 
 
@@ -349,11 +349,15 @@ class History:
         return Claim(offer, False, largest, vouched, life=self.life)
 
     def counted(self, part: int, size: float, vouched: bool) -> None:
-        """The next offer holds this one's rounding error, and what a momentum adds to it."""
+        """Notes an offer that counted.
+
+        If it was vouched for, the next may be as large, since it holds this one's rounding error
+        and momentum.
+        """
         self._vouched[part] = size if vouched else 0.0
 
     def renews_optimizer(self, screening: Screening, name: str) -> bool:
-        """At the first, second, fourth and so on of a spell of outsized offers.
+        """Whether to reset the inner optimizer: at the 1st, 2nd, 4th... outsized offer in a row.
 
         A fault may have spoiled the optimizer. But some, such as Adagrad, take their largest steps
         when they are new, and come into line only if they are left alone.

@@ -62,7 +62,7 @@ class OuterState:
         self.syncs = 0
         """How many have been applied."""
         self.shift = 0
-        """As `Schedule` has it."""
+        """The schedule's offset in inner steps. See `Schedule.shift`."""
         self.stopped_at = 0
         """In a handover, the last inner step that anybody trained. The next run begins there."""
         self.outer: dict[str, float] = {}
@@ -78,12 +78,12 @@ class OuterState:
         self._spoiled: set[str] = set()
 
     def carry_buffers(self, values: int) -> None:
-        """Each offer ends with the rows of a window of them."""
+        """Sets how many buffer values are synced. Each offer ends with a window of them."""
         self.windows = buffers.Windows(values, len(self.names))
 
     @property
     def rows(self) -> int:
-        """Of every offer, whichever part it is for."""
+        """The number of rows in every offer, whichever part it is for."""
         return self._part_rows + self.windows.rows
 
     def buffer_rows(self, rows: Rows, sync: int) -> Rows:
@@ -207,7 +207,7 @@ class OuterState:
         self._step_array(part, step, None)
 
     def _step_array(self, part: int, step: Step, own: Own | None) -> bool:
-        """False if the part was damaged. The worker then repairs it, and must use nothing of it."""
+        """Takes one part's outer step. False if the part was damaged, and so must be repaired."""
         name, seals = self.names[part], self.seals
         fused = seals.takes(name)
         sound = fused or seals.check(name)
@@ -217,7 +217,7 @@ class OuterState:
         return sound
 
     def _name_spoiled(self, names: set[str]) -> None:
-        """Once for a spell of such syncs."""
+        """Warns of workers whose training was not finite, once for each series of such syncs."""
         if new := ", ".join(sorted(names - self._spoiled)):
             log.warning("Sync %d left out %s: the training was not finite.", self.syncs, new)
         self._spoiled = names

@@ -84,7 +84,9 @@ class Scheme(Training):
         return lambda: handover.resume(config, ways) or enter()
 
     def _drop_gradients(self) -> None:
-        """One that an earlier worker never committed is of a batch that is dealt again."""
+        """Clears the gradients that an earlier worker left, since their batch is handed out
+        again.
+        """
         if self._has_entered:
             self._model.zero_grad()
         self._has_entered = True
@@ -119,7 +121,7 @@ class Scheme(Training):
 
 @contextlib.contextmanager
 def _no_full_collection() -> Iterator[None]:
-    """Thousands of new tensors would set one off, and with PyTorch loaded it outlasts a join."""
+    """Suspends full garbage collections. With PyTorch loaded, one takes longer than a join."""
     young, middle, old = gc.get_threshold()
     gc.set_threshold(young, middle, _NEVER)
     try:

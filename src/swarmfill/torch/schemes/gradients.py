@@ -23,7 +23,9 @@ class GradientWatch:
     def __init__(self) -> None:
         self._taken: dict[str, tuple[weakref.ref[torch.Tensor], int]] = {}
         self._sums: dict[str, float] = {}
-        """Of each old gradient that the program still holds, while its parameter has none."""
+        """The sum of each old gradient that the program still holds, while its parameter has
+        none.
+        """
         self._empty_commits = 0
         self._had_one = False
 
@@ -55,7 +57,10 @@ class GradientWatch:
                 param.grad = None
 
     def _written(self, name: str) -> bool:
-        """A CUDA graph's writes leave the version alone, so they show only by the next commit."""
+        """Whether the program wrote to an old gradient tensor.
+
+        A CUDA graph's writes leave the version alone, so they show only by the next commit.
+        """
         reference, version = self._taken.pop(name, (None, 0))
         grad, before = reference() if reference else None, self._sums.pop(name, None)
         if grad is None or grad._base is not None:  # A view shares its siblings' version.

@@ -15,7 +15,7 @@ from swarmfill.torch.state.names import modules_of
 
 
 def padding_in(model: torch.nn.Module) -> dict[str, slice]:
-    """By the name that the table has in the state, that row's values."""
+    """Returns each padding row's range of values, by its table's name in the state."""
     return {
         f"model.{prefix}weight": slice(row * width, (row + 1) * width)
         for prefix, module in modules_of(model)

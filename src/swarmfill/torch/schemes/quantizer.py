@@ -55,7 +55,7 @@ class Quantizer:
         return codes.float().sub_(self._top / 2).mul_(scales(rows).float().mul_(share)).view(-1)
 
     def rows_of(self, payload: bytes | memoryview, count: int) -> torch.Tensor:
-        """An update that must have so many rows."""
+        """Returns an update as `count` rows, or raises `ProtocolError` if it has another size."""
         if len(payload) != count * self.row_bytes:
             sizes = f"{len(payload)} bytes, and this model's has {count * self.row_bytes}"
             raise ProtocolError(f"the group's update has {sizes}")
@@ -75,7 +75,7 @@ def _ties_go_down(blocks: torch.Tensor) -> torch.Tensor:
 
 
 def scales(rows: torch.Tensor) -> torch.Tensor:
-    """A column that shares the rows' memory."""
+    """Returns the rows' scales, as a column that shares their memory."""
     return rows[:, :SCALE_BYTES].view(torch.bfloat16)
 
 

@@ -39,12 +39,12 @@ def expects_overflow(scaler: GradScaler | None) -> bool:
 
 
 def may_be_overflow(scaler: GradScaler | None, loss: float | None) -> bool:
-    """Of a gradient that is not finite. No scale is to blame if the loss itself is not."""
+    """Whether the scale may explain a gradient that is not finite. It cannot if the loss is not."""
     return expects_overflow(scaler) and (loss is None or math.isfinite(loss))
 
 
 def undo_backoffs(scaler: GradScaler | None, count: int) -> None:
-    """It would take thousands of steps to grow back from each, and underflow meanwhile."""
+    """Raises the scale by `count` backoffs, each of which would take thousands of steps to undo."""
     if scaler and count:
         state = scaler.state_dict()
         factor = state["backoff_factor"] ** min(count, _MOST_BACKOFFS)
@@ -52,7 +52,7 @@ def undo_backoffs(scaler: GradScaler | None, count: int) -> None:
 
 
 def update_scale(scaler: GradScaler | None, finite: bool, device: torch.device) -> None:
-    """Shows the scaler one stand-in gradient, so that its own rule acts on the verdict."""
+    """Updates the scale by the scaler's own rule, by showing it one stand-in gradient."""
     if scaler:
         finite = finite or scaler.get_scale() <= _LEAST_SCALE
         stand_in = torch.zeros((), device=device)
@@ -64,7 +64,7 @@ def update_scale(scaler: GradScaler | None, finite: bool, device: torch.device) 
 
 
 def broken_workers(scaler: GradScaler | None, notes: dict[str, Any], update: Update) -> set[str]:
-    """Those that fail at any scale while others do not. What they cost the scale is given back.
+    """Returns the workers that fail at any scale while others do not, and undoes their backoffs.
 
     `notes` are replicated. They keep each failing worker's scale at the first of its failures in a
     row, and how many of those came when the scale could no longer be the cause.

@@ -47,7 +47,7 @@ class Vector:
                 raise UnsupportedValue(name, f"gradients travel as float32, not as {param.dtype}")
         self.named, self.params = dict(params), list(params.values())
         self.padding_rows = laid_out(rows or {}, params)
-        """Of the embeddings among them."""
+        """Where the embeddings' padding rows lie among the values."""
         device = self.params[0].device
         sizes = [param.numel() for param in self.params]
         lengths = {at: len(p) for at, (name, p) in enumerate(params.items()) if name in sparse}

@@ -20,9 +20,9 @@ PERIOD_S = 1.0
 SLACK_S = 1.0
 """How long after the closing a trainer that keeps up may expect to finish."""
 _LEAST_SLACK_S = 0.3
-"""The same for any other. Less than this is as likely to be a busy machine as a slow one."""
+"""The slack for any other trainer. A smaller delay may only mean a busy machine."""
 PATIENCE_S = 2.0
-"""How long after it a step that overruns is waited for. It is all that a hung trainer costs."""
+"""How long after the closing a late step is waited for. It is all that a hung trainer costs."""
 _FIRST_STEP_S = 10.0
 """How long the run's first round waits for a founding member that is warming up."""
 
@@ -30,7 +30,7 @@ _FIRST_STEP_S = 10.0
 class Answer(NamedTuple):
     step_s: float = 0.0
     left_s: float = math.inf
-    """Until its trainer has finished the round."""
+    """The seconds until its trainer has finished the round."""
     leads: bool = False
     """It began the round with the others."""
     resting: bool = False
@@ -52,7 +52,7 @@ def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:
 
 
 def closes(answers: Mapping[str, Answer]) -> bool:
-    """It takes trainers that have really finished. One that pauses alone loses nothing."""
+    """Whether the faster half has really finished the round, and is not just expected to."""
     if any(each.starting for each in answers.values()):
         return False
     lefts_s = [each.left_s for each in (pace_setters(answers) or answers).values() if not each.hung]
@@ -60,7 +60,7 @@ def closes(answers: Mapping[str, Answer]) -> bool:
 
 
 class Timetable(Stopwatch):
-    """One trainer's. `left` is always how many steps it has yet to take in this round."""
+    """One trainer's timing. `left` is always how many steps it has yet to take in this round."""
 
     def __init__(self, inner_steps: int, now: float, founding: bool) -> None:
         super().__init__(now)
@@ -80,7 +80,7 @@ class Timetable(Stopwatch):
         return Answer(self.step_s, left_s, self.leads, starting=starting, hung=hung)
 
     def heard(self, now: float, answers: Mapping[str, Answer], name: str, closing: bool) -> None:
-        """The group has called the roll."""
+        """Updates the timing from the answers to a roll call."""
         setters = pace_setters(answers)
         due_s = statistics.median_low([each.left_s for each in setters.values()] or [math.inf])
         if known := [each.step_s for each in setters.values() if each.step_s]:
@@ -116,7 +116,7 @@ class Timetable(Stopwatch):
         return now + left * step_s <= self._finish_by
 
     def overruns(self, now: float) -> bool:
-        """A round may stop waiting for such a step a moment before it counts as a hang."""
+        """Whether the step is about to count as a hang. A round may stop waiting before it does."""
         return self.step_s > 0 and self.hangs(now + PATIENCE_S / 2)
 
     def may_overrun(self, now: float) -> bool:
@@ -124,13 +124,13 @@ class Timetable(Stopwatch):
         return self._expected_s > SLACK_S and now + 2 * self._expected_s > self._due_at
 
     def _call_soon(self, now: float) -> None:
-        """Until a step has been timed, nobody knows whether a round takes an hour or no time."""
+        """Schedules the next roll call, sooner while the length of a step is still unknown."""
         latest_s = PERIOD_S if self._group_step_s else PERIOD_S / 10
         self._call_at = min(self._due_at + NOISE_S, now + latest_s)
 
     @property
     def _expected_s(self) -> float:
-        """A first step often takes far longer than the rest."""
+        """The expected step time. A first step is often slow, so the group's may stand in."""
         if len(self._steps_s) > 1:
             return self.step_s
         return min(filter(None, (self.step_s, self._group_step_s)), default=0.0)

@@ -22,7 +22,7 @@ from swarmfill.worker import api
 
 
 class Round(NamedTuple):
-    """The one under way, as the replicated state has it."""
+    """The round under way, as the replicated state has it."""
 
     steps: int
     """The inner steps before it."""
@@ -49,7 +49,7 @@ class Offer(NamedTuple):
 
 
 class End(NamedTuple):
-    """Of the round that the trainer was in."""
+    """How the trainer's round ended."""
 
     contributors: tuple[str, ...] = ()
     used: bool = False
@@ -91,7 +91,7 @@ class PlainSyncThread(SyncThread):
 
     @property
     def over(self) -> bool:
-        """No further step of the trainer's can count in its round."""
+        """Whether no further step of the trainer's can count in its round."""
         self.require_running()
         return self._sent or self._end is not None
 
@@ -118,14 +118,14 @@ class PlainSyncThread(SyncThread):
         return None
 
     def next_round(self) -> tuple[Round, End]:
-        """Waits for a lease, if there are such. Call `begin` once the model is ready."""
+        """Returns the next round, once it has any lease. Call `begin` when the model is ready."""
         with self._changed:
             self._wait(lambda: self._round.lease != Lease())
             end, self._end, self._ends = self._end, None, 0
             return self._round, end or End()
 
     def begin(self) -> bool:
-        """False if that round has ended meanwhile."""
+        """Starts the trainer's round. Returns False if that round has ended meanwhile."""
         with self._changed:
             if self._end is None:
                 self._resume()

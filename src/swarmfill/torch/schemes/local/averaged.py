@@ -29,7 +29,7 @@ class Room(NamedTuple):
     """Under streaming each value takes a whole row of an offer, so large buffers stay out."""
 
     rows: int
-    """That the weights take in a round."""
+    """How many rows the weights take in a round."""
     exempt: Sequence[str]
     """Patterns for buffers that are synced whatever their size."""
 
@@ -139,7 +139,7 @@ class Averaged:
         self._hand(b"" if (group := self.group) is None else group.tobytes())
 
     def synced(self) -> dict[str, torch.Tensor]:
-        """Copies of those, under their names in the model."""
+        """Returns copies of the group's buffers, under their names in the model."""
         values = np.frombuffer(self._handed, np.float32)
         pieces = self._pieces(slice(0, len(values)))
         copies = {

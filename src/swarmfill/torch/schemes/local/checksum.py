@@ -15,7 +15,7 @@ _WORD_BYTES = 8
 
 
 class Checksum:
-    """Of this rank's rows. Taking one reads them once where they are, and waits for no device."""
+    """A checksum of this rank's rows. It reads them once in place, and waits for no device."""
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         self._sums = [_sum_of_bits(local(each)) for each in tensors]

@@ -42,7 +42,7 @@ def require_meanings(declared: Mapping[str, Meaning] | None) -> Mapping[str, Mea
 
 
 class WeightCopies:
-    """`declared` is by key of the state or by attribute, and comes before what is known."""
+    """One optimizer's copies. `declared` is by state key or attribute, and overrides the known."""
 
     def __init__(self, optimizer: Optimizer, declared: Mapping[str, Meaning]) -> None:
         self._optimizer, self._declared = optimizer, declared
@@ -82,7 +82,7 @@ class WeightCopies:
 
     @contextlib.contextmanager
     def watching_a_step(self) -> Iterator[None]:
-        """Any step may make a copy, or first fill one.
+        """Checks for undeclared copies after a step, since any step may make or first fill one.
 
         Weights that began as zeros equal their first update, so that step proves nothing.
         """

@@ -35,7 +35,7 @@ _MOST_GIVEN = 16
 
 
 class Inner:
-    """All of it is local, so it may be of any kind on any hardware."""
+    """The inner training. All of it is local, so it may be of any kind on any hardware."""
 
     def __init__(
         self,
@@ -71,7 +71,7 @@ class Inner:
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
-        """Whether a screening holds on all of the worker's ranks."""
+        """Returns whether a condition holds on all of the worker's ranks."""
         self.keep_scale()
 
     def step(
@@ -82,10 +82,10 @@ class Inner:
         backs_off: bool,
         muted: Sequence[Sequence[int]],
     ) -> bool:
-        """False if the gradient is not finite. The weights and the optimizer never see that one.
+        """Takes one inner step. If the gradient is not finite, it skips that and returns False.
 
-        It does not count in the `muted` ranges of the parameters' values, laid end to end. The
-        loss scale falls for one that is not finite only if it `backs_off`.
+        The gradient is dropped in the `muted` ranges of the parameters' values, laid end to end. A
+        skipped step lowers the loss scale only if `backs_off`.
         """
         self._watch.check(self.params, group_is_idle)
         self.wind_schedulers(step)
@@ -116,7 +116,7 @@ class Inner:
             optimizer.zero_grad()
 
     def wind_schedulers(self, step: int) -> None:
-        """Every commit ends with this, so what was marked before it is out of date."""
+        """Brings the schedulers to `step`. It ends every commit, so it also drops old checksums."""
         self._marked.clear()
         self._given.clear()
         self._schedules.wind(step)
@@ -132,7 +132,7 @@ class Inner:
         self._good_scale = self.scaler.state_dict() if self.scaler else {}
 
     def reset_if_spoiled(self, reads_weights: bool = True) -> bool:
-        """A finite gradient can still overflow the optimizer, which would spoil every round."""
+        """Resets the optimizer if it or the weights are not finite, and returns whether it did."""
         weights = list(self.params.values()) if reads_weights else []
         states = [list(layer.state.values()) for each in self._optimizers for layer in within(each)]
         if self.agree(all_finite([*weights, *pytree.tree_leaves(states)])):
@@ -144,7 +144,7 @@ class Inner:
         return True
 
     def reset(self) -> None:
-        """Its own copies of the weights are the model's afterwards."""
+        """Resets the optimizers, and sets their own copies of the weights to the model's."""
         for each in self._own:
             each.reset()
         self._stepped = False

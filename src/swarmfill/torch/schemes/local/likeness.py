@@ -23,13 +23,14 @@ _FIRST_VALUES = 64
 class Held(NamedTuple):
     tensor: torch.Tensor
     param: torch.Tensor | None
-    """The one in whose state it is. Nothing says for an attribute, a group's entry or a vector
-    of several parameters.
+    """The parameter in whose state the tensor is.
+
+    None for an attribute, a group's entry or a vector of several parameters.
     """
 
 
 class Look:
-    """At the tensors under one name. Weights that are all alike resemble nothing."""
+    """Compares the tensors under one name with the weights. Uniform weights resemble nothing."""
 
     def __init__(self, optimizer: Optimizer, held: Sequence[Held]) -> None:
         self._hash, self._sample = xxhash.xxh3_128(), functools.cache(_sample)

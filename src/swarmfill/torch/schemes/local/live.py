@@ -37,7 +37,7 @@ def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]
 
 
 class Live:
-    """It goes by logical order, so workers may keep their parameters in any memory format.
+    """Reads and writes the model's parts in logical order, whatever their memory format.
 
     Of sharded parameters, it reads and writes only the rows of this `rank`.
     """
@@ -58,7 +58,7 @@ class Live:
         self.lengths = [end - start for start, end in self.ranges]
 
     def dtype_of(self, part: int) -> torch.dtype:
-        """Of a copy that holds the part exactly, and that an offer can be made from."""
+        """The dtype of a copy that holds the part exactly, and that an offer can be made from."""
         narrow = all(self._params[at].dtype is torch.bfloat16 for at in self._places(part))
         return torch.bfloat16 if narrow else torch.float32
 
@@ -67,7 +67,9 @@ class Live:
             copy_values(out[flat], param.reshape(-1)[own])
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
-        """Leaves what the parameters were written from, which may have more precision."""
+        """Copies only the changed pieces, since `out` may be more precise. True if there were
+        any.
+        """
         changed = False
         for _, param, own, flat in self._pieces(part) if self._reads else ():
             if not torch.equal(out[flat].to(param), values := param.reshape(-1)[own]):
@@ -120,7 +122,7 @@ class Live:
         return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
 
     def _places(self, part: int) -> range:
-        """Of the parameters that the part has values of."""
+        """The indices of the parameters that overlap the part."""
         start, end = self.ranges[part]
         return range(bisect.bisect(self._starts, start) - 1, bisect.bisect_left(self._starts, end))
 
@@ -136,7 +138,9 @@ class Live:
 
 
 def _add(weights: torch.Tensor, shift: torch.Tensor) -> None:
-    """PyTorch's sum of these two types has the same bits, but is very slow on a CPU."""
+    """Adds in place. On a CPU, PyTorch adds float32 to bfloat16 very slowly, so native code
+    does.
+    """
     if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
         Passes().add(array_of(weights), array_of(shift))
         torch.autograd.graph.increment_version(weights)

@@ -22,7 +22,7 @@ from swarmfill.torch.state.sharding import local
 
 
 class _First:
-    """A tensor that an optimizer had from the start, and its values then, which are mostly one.
+    """A tensor that an optimizer had from the start, with its first values, often all alike.
 
     If they are not `known`, it starts from 0, unless it `may_be_constant` and no step changes it.
     """
@@ -36,7 +36,9 @@ class _First:
             self._values = (one if bool((rows == one).all()) else rows).to("cpu", copy=True)
 
     def again(self, held: set[int]) -> torch.Tensor:
-        """A step may have put another in its place, and then its id is not among those `held`."""
+        """Restores the first values. `held` has the ids of the tensors that the state still
+        holds.
+        """
         tensor = self._tensor
         if not (self._sum and id(tensor) in held and self._sum.matches(Checksum([tensor]))):
             local(tensor).copy_(self._values)
@@ -88,7 +90,7 @@ class InnerOptimizer:
         self.take_weights()
 
     def take_weights(self) -> None:
-        """Its own copies become the model's."""
+        """Sets the optimizer's own copies of the weights to the model's."""
         for param in stepping.params_of(self.optimizer):
             for each in self.copies.following(param):
                 each.copy_(local(param))

@@ -92,7 +92,7 @@ class Schedules:
         self._marks, self.shared = marks, _packed(self._print, list(map(tuple, marks)))
 
     def _latest_before(self, step: int) -> _Mark:
-        """A state dict holds no functions, so this worker's own must have the last word."""
+        """The latest mark strictly before `step`, so that this worker's own functions run last."""
         return [self._first, *(each for each in self._marks if each.step < step)][-1]
 
     def _groups(self) -> list[dict[str, Any]]:

@@ -37,7 +37,7 @@ def _first(everywhere: Callable[..., list[Any]], *arguments: Any) -> Any:
 
 
 def spread_inner(team: Team, inner: Inner) -> Inner:
-    """Whatever rank 0 asks of it, every rank's does."""
+    """Wraps `inner`, so that each call on rank 0 runs on every rank."""
     return cast(Inner, _SpreadInner(team, inner))
 
 

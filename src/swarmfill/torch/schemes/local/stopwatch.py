@@ -15,7 +15,7 @@ class Stopwatch:
     def __init__(self, now: float) -> None:
         self._steps_s: deque[float] = deque(maxlen=3)
         self._step_began: float | None = now
-        """None while the trainer waits for the group."""
+        """When the present step began. None while the trainer waits for the group."""
 
     @property
     def step_s(self) -> float:

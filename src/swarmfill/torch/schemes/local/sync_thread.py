@@ -40,7 +40,7 @@ def _start_helpers() -> None:
 
 
 class SyncThread(ABC):
-    """`settle` runs on its thread after each step, and a reload is complete once it returns."""
+    """Commits for the trainer. `settle` runs after each step, and completes any reload."""
 
     def __init__(self, core: api.Worker, settle: Callable[[], None]) -> None:
         self._core, self._settle = core, settle
@@ -131,7 +131,7 @@ class SyncThread(ABC):
         return self._reloading and not self._reverted
 
     def _wait(self, free: Callable[[], object]) -> None:
-        """Called with the lock. Only a trainer that is in here lets a reload begin."""
+        """Waits, with the lock, until `free()`. A reload can begin only while the trainer waits."""
         self._waiting, self._gave_up = True, False
         self._changed.notify_all()
         since = time.monotonic()
@@ -191,7 +191,7 @@ class SyncThread(ABC):
             self._has_helpers.set()
 
     def _await_turn(self) -> bool:
-        """False once the worker has left."""
+        """Waits until it is time to commit. Returns False once the worker has left."""
         with self._changed:
             while not self._closed:
                 if self._absent_s(now := time.monotonic()) > HUNG_S:

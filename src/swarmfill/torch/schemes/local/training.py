@@ -40,7 +40,7 @@ T = TypeVar("T")
 
 
 class LocalState(TorchState):
-    """A member's is captured and loaded by a thread that runs beside the forward pass."""
+    """A state that the sync thread captures and loads, while the forward pass runs."""
 
     unit = "group step"
     """For operators. Some of the group's steps only compare timings, and change no weight."""
@@ -65,7 +65,9 @@ class LocalState(TorchState):
         return super().load(description)
 
     def keep_seeded(self) -> None:
-        """Called between two forward passes. A later copy from a GPU would queue behind one."""
+        """Copies the seeded state between forward passes. A later GPU copy would queue behind
+        one.
+        """
         self._kept = pytree.tree_map_only(torch.Tensor, torch.Tensor.cpu, self._read_seeded())
 
     def _copy_seeded(self) -> dict[str, Any]:
@@ -142,7 +144,7 @@ class LocalTraining(Scheme, Generic[S]):
     def _tell_progress(
         self, step: int, trained: bool, timings: Mapping[str, Timing], held: Collection[str]
     ) -> None:
-        """Comes in each `apply`, a standby's too."""
+        """Reports the trainers' progress for `status`. It runs in each `apply`, a standby's too."""
         if self._peer:
             self._peer._tell_trainers(
                 self._progress.heard(time.monotonic(), step, trained, timings, held)
@@ -178,7 +180,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
-        """It may have to wait for a repair by the other thread."""
+        """Saves a checkpoint, after any repair that the sync thread has under way."""
         with self._sync_thread.resting() if self._sync_thread else contextlib.nullcontext():
             return core.save(path)
 
@@ -194,7 +196,7 @@ class LocalTraining(Scheme, Generic[S]):
         return *self._share, self._borrower.reached
 
     def seat(self, core: api.Worker) -> object:
-        """A batch is leased, so `commit` finds out by itself when one is no longer its own."""
+        """Needs no key: batches are leased, so `commit` sees by itself when one has moved."""
         return None
 
     def rehearses(self, core: api.Worker) -> bool:
@@ -216,7 +218,7 @@ class LocalTraining(Scheme, Generic[S]):
         return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
 
     def drain(self, core: api.Worker) -> Commit | None:
-        """It sits out until the end, since the last record needs an audit of this worker too."""
+        """Sits out until the handover ends, since its last record needs this worker's root too."""
         last, has_said, stopped_at = None, False, self._step
         while core._handover:
             assert self._sync_thread
@@ -272,7 +274,9 @@ class LocalTraining(Scheme, Generic[S]):
         return spread_inner(team, inner(team.wholes.own_view(weights)))
 
     def _loaded(self) -> None:
-        """A member's weights are written by its trainer, while its thread follows the group."""
+        """Notes a load. A member's trainer writes the weights later, as the sync thread must
+        not.
+        """
         self._outdated, self._left_at = True, None
         if not (self._sync_thread or self._joining):
             self._take_load()

@@ -14,7 +14,7 @@ from swarmfill.torch.state.weights import Weights
 
 
 class Counts:
-    """They hold this worker's own until `commit`, the group's during the step, and then zeros."""
+    """The buffers hold this worker's counts until `commit`, the group's in the step, then zeros."""
 
     def __init__(self, weights: Weights, patterns: Sequence[str]) -> None:
         self._slots: dict[str, tuple[torch.nn.Module, str]] = {}
@@ -35,7 +35,10 @@ class Counts:
         self.size = sum(self.sizes.values())
 
     def take(self, into: np.ndarray, weight: float) -> None:
-        """The group multiplies by `weight`. A count that is not finite is sent as 0."""
+        """Moves the counts out, divided by the `weight` that the group multiplies them by.
+
+        A count that is not finite is sent as 0.
+        """
         for buffer, piece in self._pieces(into):
             piece.copy_(buffer.detach().flatten().cpu().double().div(weight))
             piece.nan_to_num_(0.0, 0.0, 0.0)

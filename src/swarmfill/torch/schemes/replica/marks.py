@@ -47,7 +47,7 @@ class Marks:
                     self._versions[at] += 2
 
     def changed_since(self, old: Marks) -> str | None:
-        """The name of the first thing that has."""
+        """The name of the first thing that has changed, or None."""
         if self._versions != old._versions:
             pairs = zip(self._tensors, self._versions, old._versions, strict=True)
             return next(name for name, version, before in pairs if version != before)

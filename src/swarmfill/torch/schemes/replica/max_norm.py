@@ -56,7 +56,7 @@ class MaxNorms:
 
 
 def _norms(rows: torch.Tensor, order: float) -> torch.Tensor:
-    """The usual three give the same bits on every machine."""
+    """Returns each row's norm. Orders 1, 2 and infinity give the same bits on every machine."""
     if order == 2:
         return portable.sqrt_(portable.row_sums(rows * rows))
     if order == 1:

@@ -24,9 +24,11 @@ from swarmfill.worker import api
 log = logging.getLogger(__name__)
 
 LEAST_BYTES = 256 << 10
-"""Smaller offers are not given early, since their sums take round trips and next to no more."""
+"""Smaller offers are not given early, since round trips make up nearly all of their sums' time."""
 MOST_SYNCS = 5
-"""In a step. Two such steps in flight keep the links busy, and a fault repeats both."""
+"""The most syncs in a step. Two such steps in flight keep the links busy, and a fault repeats
+both.
+"""
 
 _Weighted = Sequence[tuple[Rows | None, float]]
 
@@ -73,7 +75,7 @@ class EarlyOffers:
         self._given = None
 
     def expect(self, step: int, syncs: range, period_s: float) -> None:
-        """That step should carry these. Called with both locks.
+        """Says which syncs that step should carry. Call it with both locks held.
 
         Earlier syncs are left alone from now on. Their offers may be on their way, and `apply`
         must not take the offer of a newer copy for the one that was sent.

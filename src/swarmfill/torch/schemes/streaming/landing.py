@@ -63,7 +63,7 @@ class Landing:
             self._equal.add(part)
 
     def stepped(self, parts: Iterable[int]) -> None:
-        """Comes in `apply`, before the trainer can hear of these syncs."""
+        """Keeps the model's parts current after these syncs. It runs in `apply`."""
         for part in parts:
             if not self._may_write:
                 self._equal.discard(part)

@@ -35,7 +35,7 @@ class SyncPace(Stopwatch):
         """The group's next step may be a sync. Every worker works out the same from the last."""
         self._group_step_s = 0.0
         self.syncs = 1
-        """How many the group's next step has room for."""
+        """How many syncs the group's next step has room for."""
         self.is_pipelined = False
         """A step's sum may start while the step before it is under way."""
         self._own_left_s, self._trails = 0.0, False
@@ -45,7 +45,7 @@ class SyncPace(Stopwatch):
         """When the median trainer reaches the first of them, and the least time that any gets."""
         self._sums_s: deque[float] = deque(maxlen=3)
         self._ready_at = now + GRACE_S if founding else now
-        """When it answers for a trainer that is not waited for."""
+        """When the sync thread answers for a trainer that is not waited for."""
 
     @property
     def may_overrun(self) -> bool:
@@ -143,7 +143,7 @@ class SyncPace(Stopwatch):
 
     @property
     def period_s(self) -> float:
-        """From one sync to the next. 0 until a step has been timed."""
+        """The seconds from one sync to the next. 0 until a step has been timed."""
         return self._stride * self._group_step_s
 
     @property

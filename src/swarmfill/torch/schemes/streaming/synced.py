@@ -30,7 +30,7 @@ _SPARE_COPIES = 2
 
 
 class Copy(NamedTuple):
-    """Of one part's live weights."""
+    """A copy of one part's live weights."""
 
     values: torch.Tensor
     spare: torch.Tensor
@@ -52,7 +52,7 @@ class Offer:
 
 
 class Synced(OuterState):
-    """Checkpoints hold this class's name."""
+    """The outer state as tensors. Checkpoints store this class's name, so it must not change."""
 
     def __init__(
         self,
@@ -104,14 +104,14 @@ class Synced(OuterState):
             return shortage.patiently(lambda: memory.zeros(*terms)).resize_(len(self.weights(part)))
 
     def give_back(self, spare: torch.Tensor) -> None:
-        """Enough are kept for a step's shifts, since fresh pages cost more than a pass."""
+        """Returns a buffer for reuse, since fresh pages cost more than a pass over them."""
         if len(self._spares) < _SPARE_COPIES + self.syncs_in_step - 1:
             self._spares.append(spare)
 
     # The training thread.
 
     def meet(self) -> None:
-        """Comes before the trainer hands tensors to the thread that syncs.
+        """Finishes the device's work. Call it before handing tensors to the sync thread.
 
         That thread has a stream of its own, and waits for no other. So each of the two finishes
         its work on a tensor before it lets the other have it.
@@ -131,8 +131,11 @@ class Synced(OuterState):
             return self.seals.check(self.names[part])
 
     def is_sound_at_rest(self) -> bool:
-        """Once the worker has left. The program may since have changed its frozen weights, so a
-        small part that was hashed together with others is checked only on suspicion."""
+        """Checks the parts once the worker has left.
+
+        The program may since have changed its frozen weights, so a small part that was hashed
+        together with others is checked only on suspicion.
+        """
         parts = [at for at, n in enumerate(self.names) if self.seals.damaged or self.seals.takes(n)]
         return all(map(self.check, parts))
 
@@ -168,7 +171,7 @@ class Synced(OuterState):
     # The threads that sync.
 
     def offer(self, sync: int, copy: Copy) -> Offer | None:
-        """It uses up the copy. None if the part is damaged."""
+        """Makes this sync's offer, which uses up the copy. None if the part is damaged."""
         with self.lock:
             offer = self._offer(sync, copy.values)
         if self.arrays:
