@@ -18,8 +18,9 @@ Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""
 NO_BALLOT = (0, "")
 MAX_LISTED = 512
+"""How many records past its last whole one a learner may be told of."""
 MAX_NAMED_LEARNERS = 256
-"""How far past its last whole record a learner is told of others."""
+"""The most learners that one heartbeat names."""
 MAX_CLOGGED = 32
 MAX_DIGESTS = 4
 ANY_BYTES = 1 << 62
@@ -47,7 +48,9 @@ class CellPlan(msgspec.Struct, frozen=True, array_like=True):
 
     region: Text
     seats: bytes
-    """The ranks of its owners. A seat is vacant in a plan that gives its rank no share."""
+    """The rank in each owner's slot, or seat. A seat is vacant if the plan gives its rank no
+    share.
+    """
     shares: bytes
     """One for each seat, vacant or not."""
     others: bytes
@@ -63,7 +66,7 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     length: Count
     receivers: bytes
     contributors: bytes
-    """They are among the receivers."""
+    """The ranks whose gradients are summed. They are among the receivers."""
     shares: bytes
     """By rank, how much each contributor owns. If none owns any, the leader owns every stripe."""
     guests: dict[Text, Text] = {}
@@ -75,7 +78,7 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     unfit: bytes = b""
     """The ranks that own nothing because their links have held up a sum."""
     continues: Attempt | None = None
-    """That of the last step. Sums that were started early beside it go on under this plan."""
+    """The last step's attempt. Sums that were started early beside it go on under this plan."""
     rates: bytes = b""
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
 
@@ -106,7 +109,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     rates: dict[Count, Count] = {}
     """By rank, the most bytes a second that each holder has moved one way."""
     digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()
-    """Of the holders' totals. There is only one, unless a bit has flipped."""
+    """The hashes of the holders' totals. There is only one, unless a bit has flipped."""
     stuck: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)] = ()
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
 
@@ -136,7 +139,7 @@ class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
     probe: tuple[Text, ...] = ()
     """The leader asks the receiver to watch these members."""
     failed: tuple[Text, ...] = ()
-    """Those of them that did not answer."""
+    """The members in `probe` that did not answer."""
     missing: tuple[Text, ...] = ()
     """Members below the sender whose parents do not hear them."""
     quorate: bool = True
@@ -181,7 +184,7 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     frozen_below: bool = False
     """Sent upward: a trainer at or below the sender is held up by serving a pull."""
     frozen: bool = False
-    """One is, anywhere in the group."""
+    """A trainer somewhere in the group is held up by serving a pull."""
     survey: int = -1
     costs: tuple[Cost, ...] = ()
     turn: Count = 0
@@ -229,7 +232,7 @@ class Kind(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Lot(msgspec.Struct, frozen=True, array_like=True):
-    """A sum of gradients of one kind, or the gathered bytes of each contributor.
+    """The contributions of one `Kind`: their sum, or in a gather each contributor's bytes.
 
     Gradients that are summed in stripes have a weight each, and their values stay behind.
     """
@@ -312,11 +315,11 @@ Ballots = Prepare | Promise | Vote
 
 
 class Aside(Message, frozen=True):
-    """The driver sends it on a connection of its own, so it overtakes whatever is on the link."""
+    """A copy of a vote or a failure report, sent on its own connection to overtake a payload."""
 
     at: Seconds
     failed: tuple[Text, ...]
-    """As in the sender's `PeerState`."""
+    """The probed members that did not answer the sender."""
     ballots: Ballots | None
 
 
@@ -398,7 +401,7 @@ class Knocked(Message, frozen=True):
 
 
 class Motion(Message, frozen=True):
-    """Passed on to the leader, and repeated until a record holds it."""
+    """Asks the leader to log a dissent or a handover. It is repeated until a record holds it."""
 
     entry: Dissent | Handover
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
@@ -418,8 +421,7 @@ class Inquire(Message, frozen=True):
 
 
 class Attest(Message, frozen=True):
-    """Answers an `Inquire`, by the way that it came. With no root, that proven member cannot
-    say."""
+    """Answers an `Inquire`, by the route that it came. An empty root means that there is none."""
 
     step: Count
     root: Digest
@@ -501,7 +503,7 @@ class Send(msgspec.Struct, frozen=True):
 
 
 class Knock(msgspec.Struct, frozen=True):
-    """Asks the driver whether a new connection gets through to this member."""
+    """Asks the driver to make a test connection, to see whether this member can be dialled."""
 
     member: Member
     call: int = 0

@@ -36,7 +36,7 @@ class LogReplica:
         self.warmer = Warmer(context)
         self.round = Round(context, trainer, opening=True)
         self.office: Leader | None = None
-        """Set while this worker leads."""
+        """The leader's state. It is set only while this worker leads."""
         self.proposal: Proposal | None = None
         self._pipeline = Pipeline(context)
         self._early: dict[tuple[str, bool], tuple[int, Part, Payload]] = {}

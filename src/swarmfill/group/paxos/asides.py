@@ -40,7 +40,7 @@ def send(context: Context, replica: LogReplica) -> None:
 
 
 def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
-    """It is no heartbeat: an echo of it would say that the payload which it overtook was lost."""
+    """Takes in an aside. It is not echoed, or the payload that it overtook would seem lost."""
     if aside.at > peer.heartbeat_at:
         peer.state = msgspec.structs.replace(peer.state, failed=aside.failed)
     if aside.ballots:

@@ -45,7 +45,7 @@ class Survivor(NamedTuple):
 
     @property
     def witness(self) -> bool:
-        """Any other may only repeat its donor's flipped bit, or be misbuilt."""
+        """Whether its root counts. Another's may repeat a donor's flipped bit, or a wrong build."""
         return self.proven_member or self.independent
 
 
@@ -138,7 +138,7 @@ def weigh(survivors: Sequence[Survivor], wanted: str | None = None) -> Origin:
 
 
 def _fitness(each: Survivor) -> tuple[int, bool, bool, str]:
-    """The origin is the new run's only proven member, so whoever joins has to dial it."""
+    """Sorts the best origin first. Joiners must be able to dial it, as the only proven member."""
     return -each.step, each.undialable or not each.witness, not each.proven_member, each.name
 
 
