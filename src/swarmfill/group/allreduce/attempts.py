@@ -49,7 +49,7 @@ class Headway(NamedTuple):
 
 
 class Attempts:
-    """Those of one round."""
+    """One round's attempts at a sum in stripes."""
 
     def __init__(self, context: Context) -> None:
         self._context, self._round = context, context.view.round
@@ -64,7 +64,7 @@ class Attempts:
 
     @property
     def settled(self) -> bool:
-        """Everybody at or below this member holds the total, which its parent is told at once."""
+        """Whether every member at or below this one holds the total."""
         return self.headway.summed is not None and not self._below & ~self.holders
 
     def offered(self) -> None:
@@ -73,7 +73,7 @@ class Attempts:
 
     @property
     def finishing(self) -> bool:
-        """The proposal has overtaken the last stripes, which will be here sooner than a copy."""
+        """Whether the last stripes should arrive sooner than a copy of the proposed update."""
         clock = self._context.clock
         if not self.exchange or self.headway.summed or self._offered_at > clock.now:
             return False
@@ -201,7 +201,7 @@ class Attempts:
         )
 
     def is_seconded(self) -> bool:
-        """Another member holds the same total as this one."""
+        """Whether another member holds the same total as this one."""
         summed, others = self.headway.summed, self.tallies(self._context.peers.table.values())
         return bool(summed and any(summed.digest in each.digests for each in others))
 

@@ -11,7 +11,7 @@ from swarmfill.group.log.records import View
 from swarmfill.group.messages import CellPlan
 
 _MOST_VACANT = 0.25
-"""Of a cell's shares. Its other owners then have a third more to do."""
+"""The largest fraction of a cell's shares that may be vacant. The others then do a third more."""
 _WORTHWHILE = 0.8
 """A new deal opens cold connections and voids an early sum. So if trainers do not wait for the
 sums, it is made only if it brings some region's busiest owner's time down to this share."""

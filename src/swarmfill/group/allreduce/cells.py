@@ -20,7 +20,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group.messages import CellPlan
 
 MAX_SEATS = 16
-"""It bounds the peers that a member has streams to."""
+"""The most owners in a cell. It bounds the number of peers that a member has streams to."""
 _GONE = 0xFFFF
 """In place of the rank of a member that has none any more."""
 
@@ -37,7 +37,7 @@ class Cell(NamedTuple):
         return *filter(None, self.seats), *self.others
 
     def owner(self, place: float) -> str:
-        """Of the stripe at this place, from 0 to 1.
+        """The owner of the stripe at this place, which runs from 0 to 1.
 
         Cells agree on the place, so an owner meets only one or two owners of each other cell.
         A vacant seat's range is divided among the other seats, in proportion to their shares.

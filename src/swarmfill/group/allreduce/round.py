@@ -23,7 +23,7 @@ from swarmfill.group.messages import Kind, Part, Receipt, Remark, Timing
 _MINORITY_WAIT_S = 30.0
 """With fewer than half of the trainers finished, the rest get this long before their deadline."""
 _HEAVIEST = 2.0**24
-"""Of lifted weights. They are brought to about 1, so they can drift far before the next change."""
+"""The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
 _LEAST_EXACT = 2.0**-80
 """Below this peak, a sum's small values come near the end of float32's range."""
 _ROUNDING, _TRIFLE = 2.0, 1e-30

@@ -25,14 +25,19 @@ from swarmfill.group.messages import CellPlan, StripePlan
 FEW = 4
 """So many members of a region may leave their sums to others, even in another region."""
 _STRIPES_PER_OWNER = 16
-"""Within a cell. So many even out the shares, and each one more costs the event loop a turn."""
+"""The stripes for each owner in a cell. More even out the shares, but each costs the loop a
+turn.
+"""
 _LEAST_STRIPE_BYTES, _STRIPE_BYTES = 64 << 10, 2 << 20
 """A stripe is passed on once it is whole, so a larger one would wait longer at each hop."""
 _MOST_STRIPES = 2048
 _EVEN_SHARE, _LEAST_SHARE = 16, 4
 """A smaller share is not worth the far edges that an owner needs."""
 _ALIKE = 0.7, 2.0
-"""Of a region's usual rate. A member with more to move shows a higher one, and would get more."""
+"""Rates between these multiples of a region's usual one count as equal.
+
+Otherwise a member with more to move would show a higher rate, and be given more still.
+"""
 _SCATTER = 0.7548776662466927, 0.5698402909980532, 0.41421356237309515
 """Their multiples cover the unit cube evenly from the start, so every link is busy at once."""
 
@@ -105,7 +110,7 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
 
 
 def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
-    """With their shares."""
+    """Returns the plan's owners, each with its share."""
     return layout(view, plan).owners
 
 

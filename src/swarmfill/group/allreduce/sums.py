@@ -215,7 +215,7 @@ class Sum:
 
 
 def _joined(pieces: list[Payload]) -> Payload:
-    """`bytes.join` would keep the interpreter lock from the event loop for the whole copy."""
+    """Concatenates in chunks, since `bytes.join` would hold the GIL for the whole copy."""
     size = sum(map(len, pieces))
     if size <= _CHUNK_BYTES:
         return b"".join(pieces)

@@ -16,7 +16,7 @@ _SECOND_TRY_S = 0.35
 """For a member that somebody has found silent. It is short, so that the step ends before the next
 fault can prolong it. Those below that member get longer, since nothing is held against them."""
 _GRACE_S = 1.0
-"""Between the time that anybody gets to answer, and eviction."""
+"""The delay between the end of a member's time to answer and its eviction."""
 _HEALING_S = 2.5
 """Once a silent member is back, the links to the rest get this long to recover too."""
 _MOST_HEALING_S = 8.0
@@ -24,7 +24,7 @@ _MEDIATE_S = 2.5
 _CALL_S = 600.0
 _CALL_TURN_S = 1.0
 _CALL_AGAIN_S = 20.0
-"""After a refusal, which may be a firewall's."""
+"""The wait before an evicted worker is called again after a refusal, which may be a firewall's."""
 
 
 class Inquiry:
@@ -38,12 +38,12 @@ class Inquiry:
         self.given_up: list[str] = []
         self.witnesses: list[str] = []
         self._deposed = context.view.proposer if context.view.proposer != context.me.name else None
-        """Most voters have found it silent, so it needs no second try."""
+        """The former leader. Most voters have found it silent, so it needs no second try."""
         self._spared: dict[str, float] = {}
         self._deserters: set[str] = set()
         """Silent ever since the last trainers fell silent. Those that vote may be evicted later."""
         self._calling: dict[Member, tuple[float, float]] = {}
-        """From when and until when."""
+        """For each evicted worker, from when and until when it is called."""
 
     @property
     def suspects(self) -> tuple[str, ...]:
@@ -168,7 +168,7 @@ class Inquiry:
         return len(late) == len(opened) and all(map(self._corroborated, late))
 
     def _corroborated(self, name: str) -> bool:
-        """With no witness, every other member is a suspect, and the vote decides who goes on."""
+        """Whether every witness has failed to reach it too. With none, the vote decides."""
         return all(name in self._context.peer(each).state.failed for each in self.witnesses)
 
     def _unanswered(self, wait_s: float) -> list[str]:

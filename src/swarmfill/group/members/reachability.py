@@ -18,7 +18,7 @@ from swarmfill.group.log.records import Member, View
 from swarmfill.group.messages import Knock, Knocked
 
 _FIRST_S = 0.5
-"""A newcomer's first step comes first."""
+"""The delay before the first knock, so that a newcomer's first step is not slowed."""
 _AGAIN_S = 1.0
 _RENEW_S, _LEASE_S = 10.0, 30.0
 """A member stays undialable only while somebody goes on finding it so."""
@@ -46,8 +46,7 @@ class Knocker:
         self._at_once = _AT_ONCE
 
     def walled(self) -> None:
-        """Its pull could dial only one proven member. That counts as a first failed knock at the
-        others.
+        """Notes that a pull reached only one proven member, as a failed knock at all the others.
 
         All are tried at once, or the votes would pass from one undialable member to the next.
         """
@@ -88,8 +87,7 @@ class Knocker:
         self._at_once = _AT_ONCE
 
     def _newcomers(self) -> list[str]:
-        """An undialable member tries them too, since the voters may all be behind a newcomer's
-        NAT."""
+        """The newcomers for an undialable member to try, since the voters may share their NAT."""
         view = self._context.view
         known, self._known = self._known, view.members
         if known is view.members or not known or self._context.me.name not in view.undialable:
@@ -97,8 +95,9 @@ class Knocker:
         return [name for name, member in view.members.items() if known.get(name) != member]
 
     def _marks_to_renew(self) -> tuple[str, ...]:
-        """The voters may share an undialable member's NAT, and whoever found it undialable may have
-        died."""
+        """The undialable members to try again. Voters may share their NAT, and earlier testers
+        die.
+        """
         context, view = self._context, self._context.view
         if not context.undialable:
             return ()
@@ -145,7 +144,7 @@ class Knocker:
 
 
 class Reports:
-    """The leader's side."""
+    """The leader's record of the knocks' results."""
 
     def __init__(self, context: Context) -> None:
         self._context, view = context, context.view
@@ -166,8 +165,10 @@ class Reports:
         return (new | self._admitted_within(_TRIAL_S)) - {*seated}
 
     def awaited(self, founders: Collection[Member]) -> bool:
-        """Whether the run's first seats have to wait for a knock. Of two, only the first votes,
-        and three that can be dialled survive more than the first does alone."""
+        """Whether choosing the run's first voters has to wait for a knock.
+
+        It need not with two founders, of whom only the first votes, or once three can be dialled.
+        """
         pending = self._pending(founders)
         reached = {each.name for each in founders} - pending - {*self._context.view.undialable}
         return len(founders) > 2 and bool(pending) and len(reached) < 3

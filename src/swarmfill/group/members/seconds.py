@@ -27,7 +27,7 @@ def ask(context: Context, request: events.AskSecond) -> None:
 
 
 def ask_for_operator(context: Context, step: int) -> None:
-    """An operator is in no group, so the proven member that it reaches asks in its own name."""
+    """Asks the senior proven members in this worker's name, since an operator is no member."""
     me = context.me
     for name in context.view.proven_members[:_SENIORS] if context.member else ():
         if name != me.name:
@@ -67,8 +67,7 @@ def _ask_the_rest(context: Context, peer: Peer, question: Inquire, asked: str) -
 
 
 def _may_vouch(context: Context) -> bool:
-    """A worker that has restarted has a proven member's name, and perhaps only a copy of the
-    asker's."""
+    """Whether this worker's root counts. After a restart, it may only have copied the asker."""
     lineage = context.lineage
     return context.member and lineage.compared and not lineage.changed
 

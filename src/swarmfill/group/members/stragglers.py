@@ -15,8 +15,10 @@ _FREEZE_S = 10.0
 _FREEZE_BYTES_PER_S = 100e6
 """A freeze slower than this is itself a hang."""
 _UPDATE_BYTES_PER_S = 100e6
-"""For an update's way to the trainer, and a gradient's way back. The others' pace does not cover
-it if they gave no values, or shorter ones."""
+"""The least rate between the sidecar and its trainer.
+
+The others' pace does not cover that transfer if they gave no values, or shorter ones.
+"""
 
 
 class TrainerWatch:
@@ -99,5 +101,5 @@ class TrainerWatch:
 
     @property
     def hung(self) -> bool:
-        """It has missed its deadline twice over."""
+        """Whether the trainer has been absent for twice as long as its deadline."""
         return self.absent and self._clock.now - self._since > 2 * self._limit_s

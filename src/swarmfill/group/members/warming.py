@@ -26,7 +26,7 @@ _GROWTH = 3
 _FAR_S = 0.01
 _PROMPT_TRIPS, _PROMPT_S = 3, 0.05
 _HEIRS = 3
-"""In each region, so many members are ready to be its head. They know so many proposers ahead."""
+"""How many likely next heads of each region warm their links, each to this many proposers."""
 
 
 class Warmer:
@@ -120,7 +120,7 @@ class Warmer:
         return coming.parent(self._context.me.name) or view.proposer
 
     def _is_heir(self) -> bool:
-        """A region's next voter, and so its next head, is its senior member."""
+        """Whether this member is senior enough in its region to become its next voter and head."""
         me = self._context.me
         cell_peers = (m.name for m in self._context.view.members.values() if m.region == me.region)
         return me.name in itertools.islice(cell_peers, _HEIRS)
