@@ -212,6 +212,13 @@ def test_the_shipped_units_may_write_to_a_linked_volume(name):
     assert re.findall(r"^ProtectSystem=(.*)", unit, re.M) == ["full"]
 
 
+def test_the_shipped_unit_keeps_rescue_files_across_a_restart():
+    """By systemd.exec(5), a private /tmp and /var/tmp are removed when the service stops."""
+    unit = (ROOT / "deploy/swarmfill-worker.service").read_text()
+    [state] = re.findall(r"^StateDirectory=(.*)", unit, re.M)
+    assert re.findall(r"^Environment=TMPDIR=(.*)", unit, re.M) == [f"/var/lib/{state}"]
+
+
 def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(site):
     unit = (ROOT / "deploy/swarmfill-checkpoint.service").read_text()
     words = re.search(r"^ExecStart=\S+ (.*)", unit, re.M)[1].split()
