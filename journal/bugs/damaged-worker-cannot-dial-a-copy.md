@@ -11,3 +11,4 @@ Nobody can join meanwhile from outside their NAT.
 **What would fix it.** A worker behind NAT would have to call back and carry the transfer's connections.
 
 **Test.** `tests/lab/simulator/test_part_repair.py::test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it_can` shows the safe wait.
+`test_one_that_can_dial_no_sound_copy_is_repaired_from_behind_nat`, beside it, is expected to fail.

@@ -15,4 +15,4 @@ Seed 930025473 is like it, with steps of 0.4 s. One of three joiners is 80 ms fr
 **Tried.** Nothing. The retry is right, and it is 0.04 s over the limit. Both seeds pass at 08635c8, but their stories have changed, so that shows no fix.
 Only a state without parts is pulled at one step, so a streaming run never meets it.
 
-**Test.** `tests/known/test_stories.py::test_a_join_among_several_is_quick_although_steps_are_slow`
+**Test.** `tests/lab/simulator/test_past_seeds.py::test_a_join_among_several_is_quick_although_steps_are_slow` passes, and both seeds also pass without the later kinds of draw. No known seed fails. The entry stays open because no change was aimed at its cause.

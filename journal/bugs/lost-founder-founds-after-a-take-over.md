@@ -13,3 +13,5 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** While most workers are late, the next run waits. `take-over --force` starts it without them. Like `recover`, that rests on an operator's word that a majority is gone.
 
 **Tests.** In `tests/cli/test_handover.py`: `test_a_lost_founder_does_not_found_while_the_next_run_is_down` and `test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another`.
+
+**What remains,** by reading. A founder that has its majority may be cut off before its voters join, and then trains alone once its wait is over. A `take-over` without `--force` can then win the same votes and start a second run. The operator must first make sure that the named founder is stopped.

@@ -9,4 +9,4 @@ At 4 Mbit/s, where 5.4 were needed, nobody was named in 33 s, and all waited for
 
 **Cause,** by reading. Links are timed only in sums of 512 KiB or more, and blamed only from 256 KiB, since a busy host makes smaller ones look slow. See [slow members](../slow-members.md).
 
-**Test.** None yet.
+**Test.** None. In the simulator, four workers with updates of 0.2 MB are back at their pace a minute after the proposer's link falls to 4 Mbit/s.

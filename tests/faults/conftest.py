@@ -21,7 +21,12 @@ def played(tmp_path):
 def customize(tmp_path, monkeypatch):
     """Takes code that each of the lab's processes is to run first."""
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    return (tmp_path / "sitecustomize.py").write_text
+
+    def write(code):
+        compile(code, "sitecustomize.py", "exec")  # Python would print the error and go on.
+        (tmp_path / "sitecustomize.py").write_text(code)
+
+    return write
 
 
 @pytest.fixture

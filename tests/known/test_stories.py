@@ -3,7 +3,6 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.story import play
 from tests.lab.simulator.nats import labs
 from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.simulator.stripes import slow_down
@@ -12,11 +11,6 @@ from tests.lab.simulator.swarms import beside_a_misread_peer
 
 def known(reason):
     return pytest.mark.xfail(reason=reason, strict=False)
-
-
-@known("The donors do not hold all of the step for it, so the joiner pulls twice.")
-def test_a_join_among_several_is_quick_although_steps_are_slow():
-    play(770001725)
 
 
 @known("It keeps its vote, and only a worker that is no member stands aside.")

@@ -183,6 +183,15 @@ def test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it
     assert_repaired(world, said)
 
 
+@pytest.mark.xfail(reason="A pull always dials its donors.", raises=AssertionError, strict=True)
+def test_one_that_can_dial_no_sound_copy_is_repaired_from_behind_nat():
+    world = group([Host("w0"), Host("w1", nat="lab"), Host("w2", nat="lab")], **GUARDED)
+    take_steps(world, 30)
+    damage(world, "w0", 2)
+    world.timeline.run(30)
+    assert not world.workers["w0"].corrupt
+
+
 def test_one_that_was_outvoted_for_a_part_serves_again_once_it_has_repaired_that():
     """It is still at the step at which it was outvoted."""
     world, said = resting("aa")
