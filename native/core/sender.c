@@ -155,7 +155,7 @@ void outlet_serve(End *end, Stream *stream) {
             sleep_s(RECOVERY_S); /* Every member would wait for the blocks that it took. */
         } else if (next_turn(self, events.fd, most, early || pads ? &until : NULL, &active, &turn)) {
             if (end->urgent && now_s() - asked_at > (rtt_s < FAR_S ? PAUSE_S : FAR_PAUSE_S)) restart_bbr(events.fd);
-            double rate = follow_pace(self, events.fd, rtt_s < FAR_S, &paced);
+            double rate = follow_pace(self, events.fd, rtt_s < FAR_S && !end->urgent, &paced); /* A sum's rate is per stream. */
             /* No other stream can take these blocks any more, so the kernel gets them at one go. */
             if (turn.count > 1) limit_unsent(events.fd, tuning.unsent_bytes + turn.count * BLOCK_BYTES);
             open = take_turn(self, stream, &turn, rate);

@@ -9,21 +9,22 @@ from swarmfill.group.io import link_meter
 SIZE = 10_000_000
 
 
-def seconds_up(monkeypatch, spells):
-    """Each spell has its samples, its bytes a second, and how many of four streams are waiting."""
+def metered(monkeypatch, spells, edges=4, resent_share=0.0):
+    """Each spell has its samples, its bytes a second, and how many of the edges are waiting."""
     clock = types.SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(link_meter, "time", clock)
     meter = link_meter.LinkMeter()
-    streams = {at: types.SimpleNamespace(delivered_bytes=0) for at in range(4)}
+    streams = {at: types.SimpleNamespace(delivered_bytes=0, resent_bytes=SIZE) for at in range(edges)}
     meter.sample(streams, {}, False)
     for samples, rate, waiting in spells:
         for _ in range(samples):
             clock.now += 0.1
             for at, each in streams.items():
-                each.delivered_bytes += rate // 40
+                each.delivered_bytes += rate // 10 // edges
+                each.resent_bytes += resent_share * rate // 10 // edges
                 each.is_backlogged = at < waiting
             meter.sample(streams, {}, False)
-    return meter.seconds_for(SIZE)[0]
+    return meter
 
 
 @pytest.mark.parametrize(
@@ -38,4 +39,26 @@ def seconds_up(monkeypatch, spells):
     ids=["a slow peer", "it crawls", "it falls", "it dips", "it is cut off"],
 )
 def test_the_time_of_an_update_on_the_way_up(monkeypatch, spells, expected_s):
-    assert seconds_up(monkeypatch, spells) == pytest.approx(expected_s)
+    assert metered(monkeypatch, spells).seconds_for(SIZE)[0] == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("waiting", "expected_s"), [(12, 10), (6, 0)])
+def test_an_owners_idle_edges_to_other_cells_do_not_hide_its_rate(monkeypatch, waiting, expected_s):
+    meter = metered(monkeypatch, [(5, 1_000_000, waiting)], edges=25)
+    assert meter.seconds_for(SIZE)[0] == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(
+    ("spell", "resent_share", "overflows"),
+    [
+        ((5, 10_000_000, 4), 0.2, True),
+        ((5, 10_000_000, 4), 0.01, False),
+        ((5, 10_000_000, 1), 0.2, False),
+        ((5, 100_000_000, 4), 0.2, False),
+    ],
+    ids=["a short queue", "a deep queue", "a peer's queue", "an ample link"],
+)
+def test_only_a_slow_full_link_that_resends_overflows(monkeypatch, spell, resent_share, overflows):
+    meter = metered(monkeypatch, [spell], resent_share=resent_share)
+    assert meter.overflows_below(40_000_000) == overflows
+    assert not meter.overflows_below(0), "sums that trainers wait for are never paced"

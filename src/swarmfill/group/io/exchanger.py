@@ -33,6 +33,9 @@ _LOOK_S_PER_BYTE, _LONGEST_LOOK_S = 1e-11, 0.005
 _RELEASE_S = 0.01
 """By then the threads have let go of a failed plan's memory, which spares the next fresh pages."""
 _TELL_S = 0.5
+_AMPLE, _PACED_S = 4, 60.0
+"""An uplink that overflows below so many times the needed rate is paced for so long. It then runs
+free until it overflows again, so a mended link shows its rate. See journal/full-links.md."""
 _Take = Callable[[int], memoryview]
 
 
@@ -73,6 +76,7 @@ class Exchanger:
         self._readied: memoryview | None = None
         self._readied_bytes = 0
         self._needed_rate = 0.0
+        self._paced_until = -math.inf
         self._outbound: dict[Member, Outbound] = {}
         self._inbound: dict[str, Inbound] = {}
         self._notices: dict[str, list[_Notice]] = {}
@@ -119,6 +123,9 @@ class Exchanger:
 
     def tick(self) -> None:
         jobs, now = self._jobs, time.monotonic()
+        if self._job and self._job.meter.overflows_below(_AMPLE * self._needed_rate):
+            self._paced_until = now + _PACED_S
+            self._limit_rates(self._job)
         for member, outbound in list(self._outbound.items()):
             outbound.look()
             if now - outbound.used_at > KEPT_S and all(member.name not in j.outbound for j in jobs):
@@ -185,10 +192,15 @@ class Exchanger:
         job.task = asyncio.create_task(self._work(job))
         return job
 
+    def _limit_rates(self, job: SumJob) -> None:
+        is_link_full = time.monotonic() < self._paced_until
+        for name, outbound in job.outbound.items():
+            outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate, is_link_full)
+
     def _make_present(self, job: SumJob) -> None:
+        self._limit_rates(job)
         for name, outbound in job.outbound.items():
             dials = job.own_streams(job.peers[name], self._needed_rate)
-            outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate)
             outbound.begin(dials, job.sink_numbers[name])
         self._prune(job)
         self._ship()

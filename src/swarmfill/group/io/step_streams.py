@@ -88,6 +88,10 @@ class Outbound:
         return self._outlet.path()[0]
 
     @property
+    def resent_bytes(self) -> int:
+        return self._outlet.path()[1]
+
+    @property
     def is_backlogged(self) -> bool:
         """Its streams have yet to take all that they were given."""
         self._forget_sent()
@@ -135,7 +139,7 @@ class Outbound:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
         width = max(count, self._expected, 1)
-        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Far sockets each get this.
+        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Each socket gets this.
         self._forget_sent()
         arrived_bytes, self._waiting_bytes = sent_bytes, 0
         if self._is_awaited:

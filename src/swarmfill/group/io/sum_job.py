@@ -24,6 +24,8 @@ from swarmfill.net.frames import allocate
 _FAR_S = 0.08
 _BURST, _HOP_S = 6, 0.03
 """Far streams may send at so many times the needed rate, or one stripe in this time."""
+_FULL_LINK_PACE = 1.5
+"""Times the needed rate. It leaves room to catch up, and 2.5 overflows the queue again."""
 _WINDOW_S = 0.6
 """It covers a stripe's way up and back, between any regions."""
 
@@ -78,11 +80,13 @@ class SumJob:
         return (own.run, own.me, self.route) == (exchange.run, exchange.me, exchange.plan.route)
 
     @property
-    def receivers(self) -> set[str]:
+    def receivers(self) -> list[str]:
+        """Those that share the most stripes with this member come first."""
         gives = self.exchange.contribution is not None
         upward = {duty.parent for duty in self.exchange.duties if gives or duty.feeders}
         names = upward.union(*(duty.followers for duty in self.exchange.duties))
-        return {name for name in names if name in self.exchange.peers and name}
+        known = (name for name in names if name in self.exchange.peers and name)
+        return sorted(known, key=lambda name: -len(self._due_from[name]))
 
     def own_streams(self, receiver: Member, needed_rate: float) -> int:
         """How many it dials to send on. One that owns nothing does so, since it may be undialable,
@@ -94,14 +98,18 @@ class SumJob:
         rtt_s = _FAR_S * (receiver.region != exchange.me.region)
         return stream_count(size_bytes, exchange.plan.length, rtt_s, needed_rate)
 
-    def most_rate(self, receiver: Member, needed_rate: float) -> float:
+    def most_rate(self, receiver: Member, needed_rate: float, is_link_full: bool) -> float:
         """For the streams to it together, or 0 for no limit.
 
         Far streams that are never full stay in BBR's startup, and would send each sum as one burst.
+        A full link is paced only while its member owns nothing, since an owner's share is dealt by
+        the rate that its link shows.
         """
+        share = len(self._due_from[receiver.name]) / len(self.exchange.duties)
+        if is_link_full and self.exchange.me.name not in self.exchange.owners:
+            return _FULL_LINK_PACE * needed_rate * share
         if not needed_rate or receiver.region == self.exchange.me.region:
             return 0.0
-        share = len(self._due_from[receiver.name]) / len(self.exchange.duties)
         return share and max(_BURST * needed_rate * share, self.exchange.duties[0].stop / _HOP_S)
 
     def expect(self, sender: str, inbound: Inbound, number: int, bell: socket.socket) -> int:
