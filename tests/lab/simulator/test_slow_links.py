@@ -5,6 +5,7 @@ import statistics
 import pytest
 
 from swarmfill.group import events
+from swarmfill.group.allreduce import stripes
 from swarmfill.group.leader import voters
 from swarmfill.group.leader.slow_links import SlowLinks
 from swarmfill.group.messages import StripePlan
@@ -166,7 +167,7 @@ def test_a_sum_closes_at_its_deadline():
         an_overlapped_sum_closes_without_an_owner_that_has_slowed,
         SlowLinks,
         "too_slow_for",
-        lambda *_: None,
+        lambda *_: [],
     )
 
 
@@ -221,3 +222,16 @@ def test_owners_that_slow_down_together_give_up_their_stripes_in_one_new_plan():
         assert contributors(world, view(world).step) == {*world.workers}
 
     assert_needs_its_rule(story, SlowLinks, "relieve_owners", lambda *_: False)
+
+
+def test_members_that_become_too_slow_together_are_all_left_out_by_one_new_plan():
+    world, _, _ = slowed("w1", 25, "abcd" * 6, **STRIPES | LONG_STEPS)
+    next_step(world)
+    slow, node = {"w9", "w10", "w13", "w16", "w23"}, world.workers["w5"].sidecar.node
+    for name in slow:
+        slow_down(world, name, 0.5)
+    run_briskly_until(world, lambda: node.exchange and node.exchange.plan.attempt[2])
+    given = stripes.names_in(node.view, node.exchange.plan.contributors)
+    assert {*given} == {*world.workers} - slow
+    next_step(world)
+    assert contributors(world, view(world).step) == {*world.workers} - slow

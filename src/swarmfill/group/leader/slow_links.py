@@ -73,19 +73,23 @@ class SlowLinks:
         self._full_until = {name: until for name, until in self._full_until.items() if until > now}
         return self._full_until.keys()
 
-    def too_slow_for(self, round: Round, size_bytes: int) -> str | None:
-        """A member whose link has shown that it cannot carry the running sum within its period."""
+    def too_slow_for(self, round: Round, size_bytes: int) -> list[str]:
+        """The members whose links cannot carry the running sum within its period.
+
+        It names the slowest first, and no more than may rest.
+        """
         context, timings = self._context, round.collection.total().timings
-        if len(context.view.resting) >= self._most_resting() or not (times := self._times()):
-            return None
+        room = self._most_resting() - len(context.view.resting)
+        if room <= 0 or not (times := self._times()):
+            return []
         if not round.attempts.headway.summed:  # Until then, anybody may be waiting for a sender.
             times = {name: (up, 0.0) for name, (up, _) in times.items()}
-        period_s = allowed_period_s(timings)
+        period_s, found = allowed_period_s(timings), {}
         for name, (own_s, usual_s) in self._in_stripes(round, times, size_bytes).items():
             must_count = timings.get(context.topology.rank[name], Timing()).must_count
             if period_s and own_s > max(period_s, _FAR_SLOWER * usual_s) and not must_count:
-                return name
-        return None
+                found[name] = own_s
+        return sorted(found, key=lambda name: -found[name])[:room]
 
     def relieve_owners(self, round: Round, plan: StripePlan) -> bool:
         """Marks every owner whose link cannot carry its stripes in time. True if there is one."""

@@ -317,22 +317,24 @@ class SumCoordinator:
         return self._avoid_link(round, plan)
 
     def _cut_laggard(self, round: Round) -> int:
-        """Closes the sum without one member that is far slower than the rest. Gives its rank."""
+        """Closes the sum without all who are far slower than the rest. Gives their ranks."""
         context, plan = self._context, self._plan
         opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
         if not plan or context.clock.now - self._began <= opening_s:
             return 0
-        culprit = self._slow_links.too_slow_for(round, plan.length)
-        if not culprit or culprit in self.late(round):
-            culprit = self._clogging(round, plan)
-        if not culprit:
+        late = self.late(round)
+        culprits = [n for n in self._slow_links.too_slow_for(round, plan.length) if n not in late]
+        if not culprits and (clogging := self._clogging(round, plan)):
+            culprits = [clogging]
+        if not culprits:
             return 0
-        self._late = dict.fromkeys((*self.late(round), culprit), round.number)
-        if culprit == context.me.name:
-            return 0  # A leader cannot go without itself. It hands over instead.
-        log.warning(_SLOW_LINK, context.view.step + 1, culprit)
-        self._demote([culprit])
-        self._cut |= (mask := self._mask([culprit]))
+        self._late = dict.fromkeys((*late, *culprits), round.number)
+        # A leader cannot go without itself. It hands over instead.
+        others = [name for name in culprits if name != context.me.name]
+        for name in others:
+            log.warning(_SLOW_LINK, context.view.step + 1, name)
+        self._demote(others)
+        self._cut |= (mask := self._mask(others))
         return mask
 
     def _clogging(self, round: Round, plan: StripePlan) -> str | None:
