@@ -16,6 +16,7 @@ from swarmfill import _native
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.io import exchanger, step_streams
+from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.log.records import Member, digest, genesis
 from swarmfill.group.messages import StripePlan
 from swarmfill.group.node.status import Traffic
@@ -264,6 +265,48 @@ def test_a_member_that_owns_nothing_is_never_dialed_and_waits_for_no_timeout(tmp
     async def story(group, workers):
         await group.train(workers)
         assert dialed == {each.address for each in workers[:4]}
+
+    play(tmp_path, story)
+
+
+def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
+    tmp_path, monkeypatch
+):
+    shares, overflowing = stripes.shares, []
+    monkeypatch.setattr(stripes, "shares", lambda v, names, _: shares(v, names - {"w5"}, {}))
+    monkeypatch.setattr(LinkMeter, "overflows_below", lambda meter, _: meter in overflowing)
+
+    def pace(streams, exchange, overflows):
+        """In updates a second."""
+        streams.pursue(None)
+        streams.pursue(exchange)
+        overflowing[:] = [streams._job.meter] * overflows
+        streams.tick()
+        return sum(each.most_rate for each in streams._job.outbound.values()) / (4 * VALUES)
+
+    async def story(group, workers):
+        pursue, seen = workers[4].service._exchanger.pursue, []
+
+        def note(exchange, *early):
+            if exchange and exchange.contribution and "w5" not in exchange.owners:
+                seen.append(exchange)
+            pursue(exchange, *early)
+
+        workers[4].service._exchanger.pursue = note
+        await group.until(lambda: seen)
+        own = msgspec.structs.replace(seen[0].contribution, period_s=1.0)
+        exchange, bell = seen[0]._replace(contribution=own), socket.socketpair()
+        host = types.SimpleNamespace(announce=lambda *_: None, on_headway=lambda *_: None)
+        streams = exchanger.Exchanger(host, allocate, allocate, Traffic(), bell)
+        assert not pace(streams, exchange, overflows=False)
+        assert pace(streams, exchange, overflows=True) == pytest.approx(1.5)
+        assert pace(streams, exchange, overflows=False) == pytest.approx(1.5)
+        assert not pace(streams, exchange._replace(owners=frozenset(["w5"])), overflows=True)
+        monkeypatch.setattr(exchanger, "_PACED_S", 0.0)
+        assert not pace(streams, exchange, overflows=True)
+        streams.close()
+        for end in bell:
+            end.close()
 
     play(tmp_path, story)
 

@@ -14,7 +14,9 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
     clock = types.SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(link_meter, "time", clock)
     meter = link_meter.LinkMeter()
-    streams = {at: types.SimpleNamespace(delivered_bytes=0, resent_bytes=SIZE) for at in range(edges)}
+    streams = {
+        at: types.SimpleNamespace(delivered_bytes=0, resent_bytes=SIZE) for at in range(edges)
+    }
     meter.sample(streams, {}, False)
     for samples, rate, waiting in spells:
         for _ in range(samples):
