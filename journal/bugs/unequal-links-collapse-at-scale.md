@@ -1,15 +1,15 @@
-# Links with little room can collapse under the sums' bursts
+# Many links that slow down at once cost a large group a minute of slow training
 
 Subject: Views. Rank 3. Open.
 
-**Found by** a test on separate machines, by a model, with syncs and links scaled to an eighth of a 7B model's.
+**Found by** a test on separate machines, by a model, with syncs and links scaled to an eighth of a 7B model's, and packets of 60,000 bytes.
 
-**How it shows.** Among 160 members, 24 were capped at 400 Mbit/s and six at 125, which stands for 1 Gbit/s. Training fell to 0 to 20% for the 100 s that were watched.
-Among 36 it fell to 10 to 53%. Those machines' packets have 60 KB, which probably makes it worse. Eight workers in the lab keep pace on such links.
+**How it showed.** Among 160 members, 24 were capped at 400 Mbit/s and six at 125, which stands for 1 Gbit/s. Training fell to 0 to 20% for the 100 s that were watched. Among 36 it fell to 10 to 53%.
 
-**Cause.** About eleven unpaced near streams burst into each slow link, which then resends as much as it delivers. The slow members are also found one at a time. Slow owners now lose their stripes together, but among 160 the first stall still lasted 20 to 45 s.
+**What is fixed.** About eleven unpaced streams burst into each slow link, which then resent as much as it delivered. Members that were too slow were also found one at a time.
+Now [an uplink that overflows is paced](../full-links.md), and one plan leaves out all such members. Pacing every stream, in 49d96c2c, had hurt equal links.
 
-**Tried.** Commit 49d96c2c paces every stream at 1.7 times its needed rate while sums overlap. That gave 98% among 36. But a paced link does not show its rate, so the shares
-were badly dealt, and 160 members on equal links trained 51 to 63% of the time in place of 97%. It was taken out. Pacing needs another way to measure the links.
+**What remains.** In one run on 160 machines with 30 slow links, training was at 56 to 88% for 80 s, and then returned to 97%. Those 80 s were not traced. In the simulator, the leader takes
+a sound member at 1 Gbit/s for clogged after the first restart, and the next steps are planned twice each. The simulator overstates a restart, so the real cause may differ.
 
-**Test.** None. It needs separate machines.
+**Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue, and what remains has no test.
