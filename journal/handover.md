@@ -35,9 +35,9 @@ A founder that hears nobody cannot tell late labs from labs that have replaced i
 | Count the majority in the new run's log. | Workers without a note would count too, and the second run would exist already. |
 | **Votes before the founding.** | A minority no longer starts by itself, as it did after 80 s. |
 
-The founder listens on its own port, and the others vote with the question that they were already asking, so NAT does not matter. A vote is in the worker's note before it is sent, and moves only to a later term.
+The founder listens on its own port, and the others vote with the question that they were already asking, so NAT does not matter. A vote is in the worker's note before it is sent, and never moves.
 Of an even number of workers the first founder has no vote. There is then no tie, and a pair survives the loss of its founder.
-A vote lapses after 15 s unless it is repeated, so a founder that was cut off with some votes cannot add later ones to them. One that has its majority has founded, and a `take-over` in the moment before its voters join is an order to go back.
+At first a vote moved to a later term, and lapsed after 15 s. An independent test, by a model, paused a founder for 1 s after it had won: its voter backed the next founder too, and both trained. A voter cannot know whether its vote was used. So if a founder is lost with too many votes, the next needs `--force`.
 
 `recover` could not share this, since it is for the case in which no majority is left. `take-over --force` is its counterpart.
 

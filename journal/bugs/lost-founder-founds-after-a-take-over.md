@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** It saw what every founder saw: a note that named it, and nobody who answered.
 
-**Fix.** Every founder needs [the votes of a majority](../handover.md#who-may-found) of the old run's workers. A worker that has backed a later founder, or has entered the next run, never votes for the earlier one.
+**Fix.** Every founder needs [the votes of a majority](../handover.md#who-may-found) of the old run's workers. A worker votes for one founder only, and not at all once it has entered the next run.
 
 **Cost.** While most workers are late, the next run waits. `take-over --force` starts it without them. Like `recover`, that rests on an operator's word that a majority is gone.
 

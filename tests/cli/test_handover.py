@@ -23,7 +23,9 @@ from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.handover import Note, write_note
+from swarmfill.ops.election import Election
+from swarmfill.ops.handover import Note, read_note, write_note
+from swarmfill.worker.saving.handover import Ways, resume
 from tests.cli.site import eventually
 from tests.ports import free_address
 
@@ -331,6 +333,36 @@ def test_a_founder_goes_on_without_a_majority_only_if_it_is_forced(tmp_path):
     assert runner.invoke(main, ["take-over", "-y", "--force"]).exit_code == 0
     with swarmfill.join(pair.state(), id, own) as worker:
         assert worker.step == pair.step
+
+
+def test_a_vote_that_a_founder_may_have_used_is_not_given_again(tmp_path):
+    """The voter fails before it has joined, and the founder is then out of reach."""
+    pair = Pair(tmp_path)
+    founder, voter = (
+        dataclasses.replace(x, founder_wait_s=600) for x in (pair.founder, pair.other)
+    )
+
+    def fail(config):
+        raise ConnectionError
+
+    with ThreadPoolExecutor() as pool:
+        voting = pool.submit(resume, voter, Ways(lambda *_: None, None, fail))
+        with swarmfill.join(pair.state(), id, founder), pytest.raises(ConnectionError):
+            voting.result()
+    take_over(pair, shares_folder=False)
+    with pytest.raises(swarmfill.JoinRefused, match="take-over --force"):
+        swarmfill.join(pair.state(), id, pair.other).close()
+
+
+def test_a_worker_votes_for_one_founder_only_even_after_a_restart(tmp_path):
+    credentials = Credentials.load(throwaway_run(tmp_path, ["c"])["c"])
+    write_note(tmp_path, Note("copy", "run", 9, "a", (), 3, 8, "mean", trained=True))
+
+    def votes_for(name, term):
+        election = Election(tmp_path, read_note(tmp_path), [], credentials)
+        return election._hear(wire.Candidate("run", name, term))
+
+    assert [votes_for("a", 0), votes_for("b", 1), votes_for("a", 2)] == [True, False, True]
 
 
 @pytest.mark.parametrize("shares_folder", [True, False])

@@ -160,6 +160,7 @@ def take_over(path: str | None, force: bool, yes: bool) -> None:
         raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
     if not yes:
         click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
+    note = read_note(folder) or note  # A worker that is running may have voted meanwhile.
     # The clock only helps the later of two commands to win. Any order of terms is safe.
     term = max(note.term + 1, int(time.time() * 1000))
     for other, theirs in notes_of(config, note.run).items():

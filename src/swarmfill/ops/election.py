@@ -1,8 +1,8 @@
 """The vote that lets one worker found the run after a handover.
 
-Each worker's note is its promise: it names one founder, and gives way only to a later term. Workers
-repeat that promise to the founder while they wait for its run, so those behind NAT vote too. A
-founder that was replaced can therefore never collect a majority. See journal/handover.md.
+Each worker votes for one founder only, and writes that in its note first. Two founders can
+therefore never both collect a majority. Workers repeat their votes while they wait for the run, so
+those behind NAT vote too. See journal/handover.md.
 """
 
 from __future__ import annotations
@@ -26,8 +26,6 @@ from swarmfill.ops.handover import Note, read_note, successors, write_note
 log = logging.getLogger(__name__)
 
 _LOOK_S, _SAY_S = 0.2, 30.0
-_PROMISE_S = 15.0
-"""A worker that has not repeated its promise for so long may have made another."""
 
 
 class Election:
@@ -38,14 +36,14 @@ class Election:
     ) -> None:
         self._folder, self.note = folder, note
         self._addresses, self._credentials = addresses, credentials
-        self._promised_at: dict[str, float] = {}
+        self._voters: set[str] = set()
         self._won = asyncio.Event()
 
     @property
     def votes_missing(self) -> int:
         """For a founder."""
-        note, now = self.note, time.monotonic()
-        votes = note.votes + sum(now - at < _PROMISE_S for at in self._promised_at.values())
+        note, name = self.note, self._credentials.name
+        votes = len(self._voters) + (note.votes and note.voted_for in ("", name))
         return 0 if note.forced else max((note.size + 1) // 2 - votes, 0)
 
     async def await_run(self, wait_s: float) -> list[str]:
@@ -63,11 +61,12 @@ class Election:
                 await asyncio.wait((looking, winning), return_when=asyncio.FIRST_COMPLETED)
                 if looking.done():
                     looking.result()
-                return self._is_founder and not looking.done()
+                    return False
             finally:
                 looking.cancel()
                 winning.cancel()
                 await asyncio.gather(looking, winning, return_exceptions=True)
+        return self._is_founder
 
     @property
     def _is_founder(self) -> bool:
@@ -92,21 +91,28 @@ class Election:
         if stands:
             return (
                 f"{self.votes_missing} more of the old run's workers must come back before this "
-                "one founds the next. If they are gone for good, use `swarmfill take-over --force`"
+                "one founds the next. If they, or another founder that they voted for, are gone "
+                "for good, use `swarmfill take-over --force`"
             )
         return (
             f"{self.note.founder or 'the founder'} has no live run after the handover, or is of "
             "another release. If it is lost, name another founder with `swarmfill take-over`"
         )
 
-    def _hear(self, candidate: wire.Candidate) -> None:
-        """A promise is on disk before it is sent. `take-over` may have changed the note there."""
-        if not (self.note.pending and (note := read_note(self._folder))):
-            return
+    def _hear(self, candidate: wire.Candidate) -> bool:
+        """Whether to vote for it. `take-over` may have changed the note on disk."""
+        stored = read_note(self._folder) if self.note.pending else None
+        if not stored or candidate.run != stored.run:
+            return False
+        note = stored
         if (candidate.term, candidate.name) > (note.term, note.founder):
             note = replace(note, founder=candidate.name, term=candidate.term, forced=False)
+        if candidate == note.candidate and candidate.name != self._credentials.name:
+            note = replace(note, voted_for=note.voted_for or candidate.name)
+        if note != stored:
             write_note(self._folder, note)
         self.note = note
+        return note.votes and note.trained and note.voted_for == candidate.name
 
     async def _serve(self, link: Link) -> None:
         async with asyncio.timeout(wire.PATIENCE_S):
@@ -116,6 +122,6 @@ class Election:
             return
         link.send(self.note.candidate)
         if request.backs == self.note.candidate and link.peer.name != self._credentials.name:
-            self._promised_at[link.peer.name] = time.monotonic()
+            self._voters.add(link.peer.name)
             if not self.votes_missing:
                 self._won.set()

@@ -46,11 +46,13 @@ class Note(msgspec.Struct, frozen=True):
     length: int | None = None
     prefer: dict[str, str] = {}
     votes: bool = True
-    """Its promise counts. Of an even number, the first founder's does not, so no vote is tied."""
+    """Its vote counts. Of an even number, the first founder's does not, so no vote is tied."""
     term: int = 0
     """Each `take-over` raises it."""
     forced: bool = False
     """An operator has told this worker to found without a majority."""
+    voted_for: str = ""
+    """It never changes, since that founder may have used the vote."""
 
     @property
     def candidate(self) -> wire.Candidate:
@@ -132,21 +134,21 @@ async def successors(
     credentials: Credentials,
     note: Note,
     live: bool,
-    on_candidate: Callable[[wire.Candidate], None] | None = None,
+    on_candidate: Callable[[wire.Candidate], bool] | None = None,
 ) -> list[str]:
     """Some members of a run that has gone on from the note's, as soon as any answers.
 
     A joiner needs a `live` one. A founder must also yield to one that has lost its majority.
-    With `on_candidate`, the question carries this worker's vote.
+    `on_candidate` says whether a founder that waits for votes gets this worker's.
     """
-    votes = on_candidate and note.pending and note.votes
-    question = wire.AskEmpty(note.candidate if votes else None)
+    question = wire.AskEmpty()
 
     async def ask(address: str) -> list[str]:
         answers, _ = await wire.ask_all([address], credentials, question, wire.Message, _PATIENCE_S)
         answer = answers.get(address)
-        if on_candidate and isinstance(answer, wire.Candidate) and answer.run == note.run:
-            on_candidate(answer)
+        if on_candidate and isinstance(answer, wire.Candidate) and on_candidate(answer):
+            vote = wire.AskEmpty(answer)
+            await wire.ask_all([address], credentials, vote, wire.Message, _PATIENCE_S)
         if isinstance(answer, wire.Status):
             group = answer.group
             can_be_joined = group.member and group.stall_cause not in STOPPED_FOR_GOOD

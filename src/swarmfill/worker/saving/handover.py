@@ -157,7 +157,7 @@ def _found(config: Config, folder: Path, note: Note, ways: Ways, election: Elect
         with ways.listen(config) as listening:
             if not _run(election.stand(listening, config.founder_wait_s)):
                 return None
-    write_note(folder, replace(note, pending=False))
+    write_note(folder, replace(note, pending=False, voted_for=note.voted_for or note.founder))
     try:
         return ways.found(config, note)
     except ConfigError:  # Nothing was started.
