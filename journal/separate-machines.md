@@ -124,3 +124,12 @@ works off its backlog slowly, so its sums go on overlapping, and it stays paced.
 Pacing within a region was therefore taken out again. It clearly helps slow links with short queues, but it costs every large group, and we saw the collapse only with packets of 60,000 bytes.
 Two things are left to try. One is to pace only the edges of members whose streams resend, at the rate that they deliver. The other is to find all slow members in one sum, since every
 build found them one at a time, and stalled for 20 to 45 s meanwhile. A run with packets of 1,500 or 9,000 bytes would show how much of this an ordinary network has.
+
+## Pacing only the links that overflow
+
+Both remedies were then built, and tried among 16 workers on one machine. The last remedy had also passed in a small group, and failed only among 160.
+So the question needed 160 machines: does the group now keep training with the same 30 slow links, and still reach 96% on equal ones?
+
+We ran ce35ac24 and 98d69d8e, before their last rebase, once. On equal links the group trained 96.6 to 97.5% of the time. After the caps were set,
+the periods of 20 s gave 56, 81, 88 and 58%, and then 97% until the end, 90 s later. The same caps had given 27% with no recovery. So the change was kept.
+The two remedies were not run apart, and the first 80 s were not traced.

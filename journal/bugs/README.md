@@ -99,15 +99,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A group in which no member held the state showed no stall for five of its steps](stateless-group-shows-health.md) | Fixed |
 | 4 | [A handshake that was given up logged "Fatal error on SSL protocol"](abandoned-handshake-logs-an-error.md) | Fixed |
 | 4 | [A hidden member gets its roles back although later joiners cannot dial it](hidden-mark-lapses-beside-later-joiners.md) | Fixed |
+| 4 | [A joiner and a member that had left waited for each other for 5 s](joiner-and-leaver-wait-for-each-other.md) | Fixed |
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
-| 4 | [A joiner whose `apply` is not separable pulls three times, and is ranked late](inseparable-apply-pulls-three-times.md) | Open |
+| 4 | [A joiner whose `apply` is not separable fetched every byte three times](inseparable-apply-pulls-three-times.md) | Fixed |
+| 4 | [A newcomer that everybody can dial waited 2.5 s for its rank](dialable-newcomer-waits-for-knocks.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
 | 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
+| 4 | [One of three members that cannot receive the updates pulls again and again](slow-third-member-pulls-in-a-loop.md) | Open |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Limit |
@@ -156,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
 | 2 | [A right copy is overwritten, because it is credited to a juror that contradicted it](copy-is-credited-to-a-juror-that-contradicted-it.md) | Fixed |
+| 2 | [A run could be founded from what a failed join had left](found-accepts-a-failed-joins-state.md) | Fixed |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Fixed |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
@@ -244,6 +248,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
 | 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
 | 1 | [Saves filled the disk with files that nothing might delete](small-disk-wedged-by-saves.md) | Fixed |
+| 1 | [The systemd unit deleted a worker's rescue file when the worker exited](unit-deletes-rescue-files.md) | Fixed |
 | 1 | [Under DiLoCo with a sampler, a standby could not save the run's last copy on its notice](diloco-standby-cannot-save-the-last-copy.md) | Fixed |
 | 1 | [Under DiLoCo, a notice in a repair whose donors had died ended with no checkpoint](notice-in-failed-repair-hangs-diloco.md) | Fixed |
 | 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
@@ -263,8 +268,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
-| 2 | [A lost founder that returns after a take-over can start a second run](lost-founder-founds-after-a-take-over.md) | Open |
+| 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
@@ -318,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
+| 3 | [A machine that had missed the run after a handover blocked its restore](pending-note-blocks-a-restore.md) | Fixed |
 | 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Limit |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
@@ -507,6 +514,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A restore refused an unchanged program's rotary table](restore-refuses-an-unchanged-programs-buffers.md) | Fixed |
 | 3 | [A restore with a new rate decayed an added group from the run's first step](new-rate-decays-an-added-group-from-the-start.md) | Fixed |
+| 3 | [A run that was restored with fewer epochs could never end](fewer-epochs-never-end.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
@@ -736,7 +744,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
-| 3 | [Links with little room can collapse under the sums' bursts](unequal-links-collapse-at-scale.md) | Open |
+| 3 | [Many links that slow down at once cost a large group a minute of slow training](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
@@ -745,8 +753,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
 | 4 | [A join of 200,000 small arrays takes about 2 s](many-tensors-slow-join.md) | Open |
+| 4 | [A joiner could ask neither a slow peer nor the members](passed-over-peer-blocks-imports.md) | Fixed |
+| 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
+| 4 | [A joiner with many cores pulls more bytes twice](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
+| 4 | [A peer that once measured as very slow is not used again](misread-peer-is-not-used-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
 | 4 | [A proposer whose link crawls holds up a run of small updates, and is not named](slow-proposer-of-small-updates.md) | Open |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
@@ -760,6 +772,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits 4 s](first-joiner-behind-nat-waits.md) | Open |
 | 4 | [The manual's pages contradicted each other in 15 places](pages-contradict-each-other.md) | Fixed |
+| 4 | [The queue at a fast joiner's link reaches 7 ms](fast-joiners-queue-reaches-7-ms.md) | Open |
 | 4 | [Training waits for a checkpoint that the donors' budgets cannot hold](checkpoint-waits-under-a-budget.md) | Open |
 | 4 | [Two socket options did harm on older kernels](socket-options-harm-older-kernels.md) | Fixed |
 | 4 | [Under `torchrun`, the manual's sync of a 7B model could not keep pace](sync-under-torchrun-is-too-slow.md) | Fixed |
