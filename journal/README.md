@@ -159,3 +159,6 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [What 88,000 fresh seeds found](fresh-seeds.md)
 - [Folders that show the design](source-layout.md)
 - [Workers on separate machines](separate-machines.md)
+- [Only an uplink that overflows its queue is paced](full-links.md)
+- [What was deleted, and what the source grew to](size.md)
+- [The field's usual words](vocabulary.md)

@@ -14,4 +14,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Tests.** In `tests/cli/test_handover.py`: `test_a_lost_founder_does_not_found_while_the_next_run_is_down` and `test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another`.
 
-**What remains,** by reading. A founder that has its majority may be cut off before its voters join, and then trains alone once its wait is over. A `take-over` without `--force` can then win the same votes and start a second run. The operator must first make sure that the named founder is stopped.
+**A first fix failed.** It let a vote move to a later founder, and an independent test then started two runs from the same votes. `test_a_vote_that_a_founder_may_have_used_is_not_given_again` covers that.
