@@ -198,8 +198,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [A whole pull stalled after a donor had refused its stripe](refused-stripe-stalls-a-whole-pull.md) | Fixed |
 | 3 | [A worker crashed at its first hash while address space was short](hash-outgrows-the-stack.md) | Fixed |
+| 3 | [A worker stops although two others could have shown which state is right](worker-stops-beside-two-right-copies.md) | Open |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
+| 3 | [In the simulator, a worker gives a shard that its own repair has begun to replace](repairing-worker-gives-an-emptied-shard.md) | Open |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
@@ -401,6 +403,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
 | 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Fixed |
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
+| 2 | [A faulty worker's first offer can pass after a handover](first-wild-offer-passes-after-a-handover.md) | Open |
 | 2 | [A few deaths near an epoch's end stalled every streaming trainer](deaths-stall-the-sampler.md) | Fixed |
 | 2 | [A founder's far too high rate counted in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Fixed |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |

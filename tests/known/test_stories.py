@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.story import play
 from tests.lab.simulator.nats import labs
 from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.simulator.stripes import slow_down
@@ -34,3 +35,14 @@ def test_the_first_joiner_from_outside_a_nat_costs_sums_in_stripes_under_a_secon
     world.join(Host("new", "b", nat="D"))
     world.timeline.run(12)
     assert max(gaps_s(world, steps)) < world.job.step_s + 1
+
+
+@known("It copies a shard for a peer just after its own repair has begun.")
+@pytest.mark.parametrize("seed", [1500002034, 1500003280])
+def test_a_worker_gives_no_shard_that_its_repair_has_emptied(seed):
+    play(seed)
+
+
+@known("It stops, although two others could have shown which state is right.")
+def test_a_worker_is_repaired_when_two_others_agree():
+    play(1400005225)
