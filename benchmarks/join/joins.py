@@ -76,7 +76,7 @@ def measures(reports: Sequence[Json]) -> dict[str, list[float]]:
     }
     return times | {
         "waste_percent": [100 * join["wasted_bytes"] / join["state_bytes"] for join in joins],
-        "lost_ms": [join["lost_ms"] for join in joins if join["lost_ms"] is not None],
+        "lost_ms": [join["lost_ms"] for join in joins if join.get("lost_ms") is not None],
         "retries": [join["retries"] for join in joins],
         "max_pause_ms": [worker["max_pause_ms"] for worker in workers],
         "max_step_ms": [worker["max_step_ms"] for worker in workers],
