@@ -80,6 +80,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
 | 3 | [After a hang and a short cut, a hidden member evicted everybody and locked out the open ones](hidden-member-evicts-both-open-ones.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
+| 3 | [In two stories, not everybody trains again once the faults have ended](healed-group-leaves-a-worker-out.md) | Open |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |

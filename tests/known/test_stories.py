@@ -46,3 +46,9 @@ def test_a_worker_gives_no_shard_that_its_repair_has_emptied(seed):
 @known("It stops, although two others could have shown which state is right.")
 def test_a_worker_is_repaired_when_two_others_agree():
     play(1400005225)
+
+
+@known("The cause has not been traced.")
+@pytest.mark.parametrize("seed", [1500006803, 1500008750])
+def test_everybody_trains_again_once_the_group_has_healed(seed):
+    play(seed)
