@@ -153,6 +153,7 @@ class Delivery:
             elders=_elders(view, name) if self.member and seated else None,
             split=view.split,
             handover=view.handover,
+            descent=view.descent,
             senior_missed=view.senior_missed,
             sole_proven_member=_sole_proven_member(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

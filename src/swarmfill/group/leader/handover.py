@@ -11,6 +11,8 @@ from swarmfill.group.leader.selecting import Selection
 
 _MINORITY_WAITS = 10
 """Under half of the members wait so many times as long for the rest."""
+_HEIRS = 3
+"""So many trainers are among the addresses that all are told, even if only holders vote."""
 
 
 class Closing:
@@ -48,14 +50,17 @@ class Closing:
             return None
         wanted = (name for name in handover.founders if name in holders)
         founder = min((*wanted, *holders), key=view.undialable.__contains__)
-        known = dict.fromkeys((founder, *view.voters, *view.witnesses()))
+        fit = [name for name in holders if name not in view.undialable][:_HEIRS]
+        known = [*dict.fromkeys((founder, *fit, *view.voters, *view.witnesses()))][:MAX_NAMED]
+        heirs = (name for name in known[1:] if name in holders and name not in view.undialable)
         return replace(
             handover,
             stage=Stage.ENDED,
-            founders=(founder,),
+            founders=(founder, *heirs),
             root=audit_result.root,
             size=len(view.ranked),
-            addresses=tuple(view.members[name].address for name in known)[:MAX_NAMED],
+            addresses=tuple(view.members[name].address for name in known),
+            electors=tuple(view.ranked),
         )
 
 

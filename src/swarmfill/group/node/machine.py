@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmfill.descent import continuing
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
 from swarmfill.group.allreduce.attempts import Headway
@@ -314,7 +315,7 @@ class Node:
         elif not self._delivery.current:
             raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
         terms = old.reduction, 1, old.state_bytes, old.striped_bytes
-        found = events.Found(old.step, *terms, self._first_roots(old))
+        found = events.Found(old.step, *terms, self._first_roots(old), descent=continuing(old))
         self._found(found, old)
         for address in survivors:
             self.succession.summon(address, old.run)

@@ -7,6 +7,7 @@ from collections.abc import Collection
 
 import msgspec
 
+from swarmfill.descent import Descent, Origin
 from swarmfill.group.events import Cause, Stage, Stalled
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
@@ -105,6 +106,11 @@ class GroupStatus(msgspec.Struct, frozen=True):
     first_step: int = 0
     """The step at which the run was founded or recovered."""
     handover: Stage = Stage.NONE
+    descent: Descent = Descent()
+
+    @property
+    def origin(self) -> Origin:
+        return Origin(bytes.fromhex(self.run), self.descent)
 
     def with_lagging(self, names: Collection[str]) -> GroupStatus:
         replace = msgspec.structs.replace
@@ -181,6 +187,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         step=view.step,
         first_step=view.first_step,
         handover=view.stage,
+        descent=view.descent,
         index=view.index,
         members=members,
         proposer=replica.leader,
