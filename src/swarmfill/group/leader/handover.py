@@ -56,11 +56,12 @@ class Closing:
         return replace(
             handover,
             stage=Stage.ENDED,
-            founders=(founder, *heirs),
+            founders=(founder,),
             root=audit_result.root,
             size=len(view.ranked),
             addresses=tuple(view.members[name].address for name in known),
             electors=tuple(view.ranked),
+            heirs=tuple(heirs),
         )
 
 
