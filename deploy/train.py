@@ -17,9 +17,10 @@ import time
 from pathlib import Path
 
 import swarmfill
-from swarmfill.checkpoint import read_with
+from swarmfill.checkpoint import destinations, read_with
 from swarmfill.checkpoint.file_format import NoCheckpoint
 from swarmfill.checkpoint.locations import Url, locate
+from swarmfill.errors import StorageFailed
 
 FOUND = Path("found")
 log = logging.getLogger("train")
@@ -38,9 +39,10 @@ def checkpoints(path: Path) -> list[str]:
 
 
 def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
-    path, saved = options.checkpoint, checkpoints(options.checkpoint)
+    destinations.check(locate(path := options.checkpoint))
     if not FOUND.exists():
         return "restore" if options.closed and swarmfill.should_restore(config, path) else "join"
+    saved = checkpoints(path)
     if FOUND.read_bytes().strip() == b"new":
         if not saved:
             return "new"
@@ -142,5 +144,5 @@ if __name__ == "__main__":
     except swarmfill.SwarmfillError as error:
         log.error("%s", error)
         lasting = swarmfill.ConfigError | swarmfill.LayoutMismatch | swarmfill.UnsupportedValue
-        passing = isinstance(error, swarmfill.AddressUnavailable)
+        passing = isinstance(error, swarmfill.AddressUnavailable | StorageFailed)
         sys.exit(2 if isinstance(error, lasting) and not passing else 1)

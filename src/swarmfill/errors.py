@@ -19,6 +19,14 @@ class AddressUnavailable(ConfigError):
     """The port is in use, or the host lacks that address for now. A later try may succeed."""
 
 
+class StorageFailed(SwarmfillError):
+    """A disk or a bucket did not take a checkpoint. A later try may succeed."""
+
+
+class FolderUnavailable(StorageFailed, ConfigError):
+    """A checkpoint's folder is missing or cannot be written, as before its volume is mounted."""
+
+
 class ProtocolError(SwarmfillError):
     """A peer sent something malformed or oversized. Only that peer is dropped."""
 

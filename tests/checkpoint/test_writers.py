@@ -29,6 +29,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state import restoring
 from swarmfill.state.tree import Tree
+from swarmfill.worker.saving.reading import Reading
 from swarmfill.worker.saving.saver import Saver
 from tests.checkpoint.donors import contents, donor, noise, sample  # noqa: F401
 from tests.checkpoint.folders import limit, refuse, run_id, steps_in
@@ -235,9 +236,9 @@ def test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole(site, mon
         raise SystemExit
 
     site.save(1)
-    tensors = captures.read_tensors
+    tensors = Reading.pieces
     monkeypatch.setattr(captures, "_BUFFER_BYTES", 1 << 16)
-    monkeypatch.setattr("swarmfill.checkpoint.draft.read_tensors", cut_short)
+    monkeypatch.setattr(Reading, "pieces", cut_short)
     with contextlib.suppress(SystemExit):
         site.save(2)
     site.assert_holds(1, noise(1))

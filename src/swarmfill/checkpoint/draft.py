@@ -11,7 +11,7 @@ import os
 import shutil
 import stat
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
@@ -23,7 +23,7 @@ from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy, named
 from swarmfill.checkpoint.locations import Location, Url
 from swarmfill.checkpoint.ranking import EARLIER
 from swarmfill.checkpoint.retention import Placed, Rivalry
-from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.errors import ConfigError, FolderUnavailable, StorageFailed, SwarmfillError
 from swarmfill.state.layout import Capture, Description
 
 log = logging.getLogger(__name__)
@@ -54,12 +54,12 @@ class Draft:
         self._placed: Placed | None = None
         self._threads = contextlib.ExitStack()
         try:
-            self._target = _target_of(path)
+            self._target = target_of(path)
             self._through_link = self._target.name != path.name or _was_linked(self._target)
             self._claim()
         except OSError as error:
             if error.errno not in history.FULL:  # Otherwise `load` makes room for one more file.
-                raise ConfigError(f"Cannot write beside {path}: {error.strerror}.") from None
+                raise FolderUnavailable(f"Cannot write beside {path}: {error.strerror}.") from None
         if self._path:
             self._forget_cache()
         if resume and self._path and not self._size():
@@ -121,6 +121,14 @@ class Draft:
 
     def write(self, contents: form.Contents, capture: Capture) -> form.Contents:
         """Copies a state that this process holds. Give the result to `place`."""
+        description = contents.description
+        return self.fill(contents, read_tensors(capture, description, self.order(description)))
+
+    def order(self, description: Description) -> Sequence[int]:
+        return form.order(description.tensors)
+
+    def fill(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
+        """As `write`, from the tensors' bytes in this draft's `order`."""
         self._begin(description := contents.description)
         text, tail = form.header(contents := self._noted(contents, None)), form.tail(description)
         room = _room_for(text)
@@ -133,7 +141,6 @@ class Draft:
         assert self._path
         self._threads.enter_context(writers.heartbeating(self._path))
         with self._writing(), open(self._file.fileno(), "wb", closefd=False) as file:
-            tensors = read_tensors(capture, description, form.order(description.tensors))
             form.write(file, room, text, itertools.chain(tensors, tail.values()))
         return contents
 
@@ -164,7 +171,7 @@ class Draft:
                     placed = Placed(path, "another writer is still replacing it")
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
-            raise SwarmfillError(
+            raise StorageFailed(
                 f"Cannot put the checkpoint in place: {error}. No earlier one was lost. If "
                 f"{self._path} is there, it is whole: rename it before the next pull or save."
             ) from None
@@ -304,7 +311,7 @@ class Draft:
         kept = f" {self._target} is unchanged." if self._target.exists() else ""
         if kept and error.errno in history.FULL and not os.access(self._target, os.R_OK):
             kept += " This user may not read it, which leaves less room. Give it to this user."
-        return SwarmfillError(f"{what}: {error.strerror}.{kept}")
+        return StorageFailed(f"{what}: {error.strerror}.{kept}")
 
     def _give_up(self, what: str, error: OSError) -> NoReturn:
         failure = self._failure(what, error)
@@ -325,7 +332,7 @@ def _size_of(description: Description, room: int) -> int:
     return form.LENGTH.size + room + description.nbytes + tail_bytes
 
 
-def _target_of(path: Path) -> Path:
+def target_of(path: Path) -> Path:
     """A link is followed, unless it leads to a file that has a name of the user's own."""
     target = Path(os.path.realpath(path))
     try:

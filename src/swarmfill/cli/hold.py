@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import logging
 import signal
 import time
@@ -11,7 +10,7 @@ from pathlib import Path
 import click
 from rich.filesize import decimal
 
-from swarmfill.checkpoint.draft import draft_at
+from swarmfill.checkpoint import destinations
 from swarmfill.checkpoint.locations import Location
 from swarmfill.cli.options import Place, talks_to_group
 from swarmfill.config import Config
@@ -22,6 +21,8 @@ log = logging.getLogger(__name__)
 
 EVERY_S = 1800
 _LOOK_EVERY_S = 0.1
+_FIRST_RETRY_S = 5
+"""The pause after a failed checkpoint. It doubles each time, up to the usual one."""
 
 
 @click.command()
@@ -47,27 +48,40 @@ def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> No
     """
     if every_s and not checkpoint:
         raise ConfigError("--every needs --checkpoint.")
-    if checkpoint:  # A folder that cannot be written is refused now, and not after the interval.
-        with contextlib.closing(draft_at(checkpoint, own=True)):
-            pass
+    if checkpoint:
+        destinations.check(checkpoint)
     with Holder(config) as holder:
         stops: list[int] = []
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, lambda number, _: stops.append(number))
         click.echo(f"Holding {decimal(holder.report.state_bytes)} from group step {holder.step}.")
-        saved_step, due_at = None, time.monotonic()
+        saved_step, due_at, retry_s = None, time.monotonic(), _FIRST_RETRY_S
         while not stops:
             if checkpoint and time.monotonic() >= due_at and (step := holder.step) != saved_step:
+                pause_s = every_s or EVERY_S
                 try:
                     _save(holder, checkpoint)
-                    saved_step = step
+                    saved_step, retry_s = step, _FIRST_RETRY_S
                 except (SwarmfillError, OSError) as error:  # The copy in memory may be the last.
                     log.error("No checkpoint was saved, and the holder goes on: %s", error)
-                due_at = time.monotonic() + (every_s or EVERY_S)
+                    pause_s = min(pause_s, retry_s)
+                    retry_s = 2 * pause_s
+                due_at = time.monotonic() + pause_s
             holder.wait(_LOOK_EVERY_S)
-        if checkpoint and holder.step != saved_step:
-            _save(holder, checkpoint)
+        if checkpoint:
+            _save_last(holder, checkpoint, saved_step)
 
 
-def _save(holder: Holder, checkpoint: Location) -> None:
-    click.echo(f"Saved {click.format_filename(holder.save(checkpoint))}.")
+def _save_last(holder: Holder, checkpoint: Location, saved_step: int | None) -> None:
+    """It saves once more if the last trainer goes meanwhile, after steps that the file lacks."""
+    holder.catch_up()
+    while (step := holder.step) != saved_step:
+        _save(holder, checkpoint, is_last=True)
+        saved_step = step
+        if holder.has_trainers:
+            return
+        holder.catch_up()
+
+
+def _save(holder: Holder, checkpoint: Location, is_last: bool = False) -> None:
+    click.echo(f"Saved {click.format_filename(holder.save(checkpoint, is_last))}.")

@@ -29,7 +29,9 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_REPAIR_LOOK_S = 1.0
+_REPAIR_LOOK_S, _STEP_LOOK_S = 1.0, 0.02
+_UPDATE_S = 30.0
+"""How long a holder that is catching up waits for any one update to be applied."""
 
 
 class Holder:
@@ -68,13 +70,32 @@ class Holder:
 
     def wait(self, seconds: float) -> None:
         """Waits so long, but raises at once whatever has ended the holder."""
+        self._engine.notice.listen()
         self._thread.join(seconds)
         if self._failure:
             raise self._failure
 
-    def save(self, path: Location) -> Location:
-        """Writes a checkpoint. Updates wait in this holder's sidecar, so nobody else waits."""
-        return self._engine.save(path)
+    def save(self, path: Location, is_last: bool = False) -> Location:
+        """Writes a checkpoint of one step. Unless it is the last, the holder goes on applying."""
+        return self._engine.save(path, is_last)
+
+    @property
+    def has_trainers(self) -> bool:
+        copies = self._engine.sidecar.copies()
+        return bool(copies and copies.trainers)
+
+    def catch_up(self) -> None:
+        """Returns once it has applied all that it had received."""
+        life, copies = self._engine.life, self._engine.sidecar.copies()
+        step, give_up_at = -1, 0.0
+        while copies and life.step < copies.step and life.is_verified:
+            if step != life.step:
+                step, give_up_at = life.step, time.monotonic() + _UPDATE_S
+            elif time.monotonic() > give_up_at:
+                break
+            self.wait(_STEP_LOOK_S)
+        if copies and life.step < copies.step:
+            log.warning("The group is at step %d, and this copy at %d.", copies.step, life.step)
 
     def read(self, reader: Callable[[Capture], T]) -> T:
         """Has `reader` copy from one verified step. It waits for any repair that is needed."""

@@ -73,6 +73,9 @@ class _Peer:
 
         It needs no other member. Returns the path or URL of what it wrote. If `path` already holds
         a better checkpoint, the new file is put beside it.
+
+        After a SIGTERM that the program handles, a save that the storage refuses writes a rescue
+        file, and tries again for a minute before it raises.
         """
         return shortage.again_with_room(lambda: self._engine.save(locate(path)))
 
@@ -251,6 +254,7 @@ class Worker(_Peer):
 
     def _review_rescue(self) -> None:
         if self._reviews_rescue:
+            self._engine.rescue.note_training()
             self._engine.rescue.review()
 
     @property
@@ -269,6 +273,7 @@ class Worker(_Peer):
         """Notes that the program still trains after its save, and so has outlived the notice."""
         notice = self._engine.notice
         notice.survived = notice.answered
+        self._engine.rescue.note_training()
 
     def _gives_up(self, waiting_since: float) -> bool:
         """Whether a trainer should stop waiting for its sync thread.

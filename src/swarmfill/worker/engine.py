@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import dataclasses
 import gc
 import logging
 import math
 import sys
+import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -16,6 +19,7 @@ from typing import Any, TypeVar, cast
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import (
+    HandedOver,
     JoinRefused,
     LayoutMismatch,
     NoRunFound,
@@ -76,6 +80,31 @@ def _is_orderly(error: BaseException | None) -> bool:
     return error is None
 
 
+def _uncaught() -> BaseException | None:
+    """The exception that has ended the program, if it is exiting."""
+    is_exiting = not threading.main_thread().is_alive() and not hasattr(sys, "ps1")
+    return getattr(sys, "last_value", None) if is_exiting else None
+
+
+@contextlib.contextmanager
+def _attempt(what: str) -> Iterator[None]:
+    """For a worker that stops. The first error is the one to raise."""
+    try:
+        yield
+    except Exception as error:
+        log.error("This worker could not %s as it stopped: %r", what, error)
+
+
+_open: weakref.WeakSet[Engine] = weakref.WeakSet()
+
+
+@atexit.register
+def _keep_unclosed() -> None:
+    """A program that uses no `with` never closes a worker that an exception passes."""
+    for engine in tuple(_open) if _uncaught() else ():
+        engine.keep_last_copy()
+
+
 class Engine:
     def __init__(
         self,
@@ -105,6 +134,7 @@ class Engine:
         self._told_report: JoinReport | None = None
         self._saved_at_s, self._has_announced_end = 0.0, False
         self._published_step = self._kept_step = 0
+        self._founded_step: int | None = None
         self._kept_outvoted = False
         self._kept_run: bytes | None = None
         self._sealed_run: bytes | None = None
@@ -149,10 +179,13 @@ class Engine:
             stack.callback(self._reseeder.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
-            self.rescue = rescue.Rescue(self._saver, self.notice, lambda: self.life.standing)
+            self.rescue = rescue.Rescue(
+                self._saver, self.notice, lambda: self.life.standing, self._ending_series
+            )
             stack.callback(self.rescue.close)
             self._exit = stack.pop_all()
         condition.note_opened(state)
+        _open.add(self)
 
     def run(self, flow: Flow[T], pauses: bool = False) -> T:
         """Runs a flow.
@@ -216,10 +249,12 @@ class Engine:
             self.paused = flow, effect, time.monotonic()
             raise
         except BaseException as error:
-            with contextlib.suppress(Exception):  # The first error is the one to raise.
-                if isinstance(error, NotReproducible):
+            if isinstance(error, NotReproducible):
+                with contextlib.suppress(Exception):
                     self._differences.explain(error)
+                with _attempt("save its disputed state"):
                     self._keep_disputed_copy()
+            with _attempt("put its state from before the repair back"):
                 self._undo_repair(error)
             if isinstance(error, JoinRefused | LayoutMismatch):
                 error.state_changed |= self._torn
@@ -234,12 +269,12 @@ class Engine:
     def close(self) -> None:
         if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
             self.closed, self.paused = True, None
-            self.note_ending()
+            self.keep_last_copy()
             self._release_puller()
             self._pulls.spares.clear()
             self._backup.discard()
             self._exit.close()
-            with contextlib.suppress(Exception):  # It must not hide why the worker stops.
+            with _attempt("save its damaged state"):
                 self._keep_damaged_parts()
             if isinstance(self._state, Tree):
                 self._state.release()
@@ -252,6 +287,18 @@ class Engine:
                 self._sealing = None
             gc.collect()
 
+    def keep_last_copy(self) -> None:
+        """Every end of a worker comes here, while it still has its state."""
+        if not self._owner.is_here:
+            return
+        _open.discard(self)
+        self.note_ending()
+        life = self.life
+        is_sound = self._saver.ready and life.held and not life.check.changed
+        if is_sound and self._published_step != self._founded_step:
+            with _attempt("write a rescue file"):
+                self.rescue.keep_last_copy(self.sidecar.leave)
+
     def bid_farewell(self, batch_seed: int | None = None) -> None:
         """Tells the group that no batch is to blame for this worker's going, or which one is.
 
@@ -262,12 +309,9 @@ class Engine:
             self._has_announced_end = True
             self.sidecar.bid_farewell(parting)
 
-    def save(self, path: Location) -> Location:
+    def save(self, path: Location, is_last: bool = False) -> Location:
         self._require_open()
-        notices = self.notice.count
-        saved = self._saver.save(path, bool(self.life.stalled))
-        self.notice.answered = notices
-        self.rescue.note_saved()
+        saved = self.rescue.save(path, bool(self.life.stalled), self.life.standing_by, is_last)
         self._saved_at_s = time.time()
         return saved
 
@@ -298,9 +342,11 @@ class Engine:
 
     def note_ending(self) -> None:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
-        error = handled.own(sys.exception())
+        error = _uncaught() or handled.own(sys.exception())
         failed = isinstance(error, SystemExit) and bool(error.code)
-        self.rescue.note_ending(well := _is_orderly(error) and not failed)
+        well = _is_orderly(error) and not failed
+        is_interrupted = self.sidecar.was_interrupted and isinstance(error, WorkerClosed)
+        self.rescue.note_ending(well, not (well or is_interrupted or isinstance(error, HandedOver)))
         if not self._has_announced_end and self._owner.is_here:
             self._has_announced_end = True
             self.sidecar.announce_end(well)
@@ -343,6 +389,8 @@ class Engine:
             case effects.Tell(command=command):
                 if isinstance(command, events.Contribute):
                     self._cadence.sent(time.monotonic())
+                elif isinstance(command, events.Found):
+                    self._founded_step = command.step
                 self.sidecar.tell(command)
             case effects.Receive(timeout_s=timeout_s):
                 for each in (news := self._receive(timeout_s)):
@@ -541,6 +589,10 @@ class Engine:
         proven = self._was_proven or self.life.verification.proven
         return b"" if proven else (self.life.run or b"") + self.credentials.name.encode()
 
+    def _ending_series(self) -> bytes:
+        """The second half of a run's id is the same in each run that continues it."""
+        return (self.life.run or b"")[8:] + self.credentials.name.encode()
+
     def _undo_repair(self, error: BaseException) -> None:
         """Puts the old state back as the worker stops.
 
@@ -553,8 +605,9 @@ class Engine:
             self.life.step = self._kept_step
             if self._kept_outvoted and not disowned:
                 error.add_note("The state was outvoted, and not yet repaired: do not train on it.")
-            elif disowned:  # It may be the others whose `apply` has changed.
-                self._saver.publish(self._kept_step, self._state.capture())
+                return
+            self._saver.publish(self._kept_step, self._state.capture())
+            if disowned:  # It may be the others whose `apply` has changed.
                 rescue.write(self._saver, _DISPUTED, self._series)
 
     def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> bool:

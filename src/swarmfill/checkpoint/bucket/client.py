@@ -39,12 +39,16 @@ class Listing(NamedTuple):
     folders: list[str]
 
 
+def require_obstore(url: Url) -> None:
+    if not importlib.util.find_spec("obstore"):
+        raise ConfigError(f"Cannot use {url} without obstore. Install the `buckets` extra.")
+
+
 class Bucket:
     """Any thread may call it. Keys are relative to the URL."""
 
     def __init__(self, url: Url) -> None:
-        if not importlib.util.find_spec("obstore"):
-            raise ConfigError(f"Cannot use {url} without obstore. Install the `buckets` extra.")
+        require_obstore(url)
         self.url = url
         self._idle: queue.LifoQueue[service.Channel] = queue.LifoQueue()
         path = os.pathsep.join(each for each in sys.path if isinstance(each, str))
@@ -56,14 +60,16 @@ class Bucket:
                 descriptors.append(passed_on.enter_context(theirs).fileno())
             self.pool = shortage.Pool(REQUESTS, "swarmfill-bucket")
             stack.callback(self.pool.shutdown, cancel_futures=True)
-            process = subprocess.Popen(
-                [sys.executable, "-PS", service.__file__, quote(url, ":/"), *map(str, descriptors)],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                pass_fds=descriptors,
-                env={**_DEFAULTS, **os.environ, "PYTHONPATH": path},
-                start_new_session=True,
-            )
+            words = [service.__file__, quote(url, ":/"), *map(str, descriptors)]
+            with forks.gate:  # `Popen` waits for the end of a pipe, which a fork would hold open.
+                process = subprocess.Popen(
+                    [sys.executable, "-PS", *words],
+                    stdin=subprocess.DEVNULL,
+                    stdout=subprocess.DEVNULL,
+                    pass_fds=descriptors,
+                    env={**_DEFAULTS, **os.environ, "PYTHONPATH": path},
+                    start_new_session=True,
+                )
             stack.callback(process.wait)
             stack.callback(process.kill)
             self._stack = stack.pop_all()

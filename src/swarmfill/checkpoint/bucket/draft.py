@@ -9,6 +9,7 @@ import itertools
 import logging
 import os
 import time
+from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -24,19 +25,23 @@ from swarmfill.checkpoint.bucket.upload import Upload
 from swarmfill.checkpoint.captures import read_tensors
 from swarmfill.checkpoint.locations import Url
 from swarmfill.checkpoint.retention import Placed, Rivalry
-from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.errors import ConfigError, StorageFailed, SwarmfillError
 from swarmfill.state.layout import Capture, Description
 from swarmfill.state.store import Range
 
 log = logging.getLogger(__name__)
 
 
+def require_folder(url: Url) -> None:
+    if url.endswith(manifests.SUFFIX):
+        raise ConfigError(f"{url} would be one manifest. Name the folder to save in.")
+
+
 class BucketDraft:
     """It has the methods of a folder's `Draft`, and keeps nothing on this machine."""
 
     def __init__(self, url: Url) -> None:
-        if url.endswith(manifests.SUFFIX):
-            raise ConfigError(f"{url} would be one manifest. Name the folder to save in.")
+        require_folder(url)
         self.description = Description((), b"", b"")
         self.rivalry = Rivalry()
         self._url, self._id, self._numbers = url, os.urandom(16).hex(), itertools.count()
@@ -91,9 +96,16 @@ class BucketDraft:
         return self.place(dataclasses.replace(contents, keep=keep), doubt)
 
     def write(self, contents: form.Contents, capture: Capture) -> form.Contents:
+        description = contents.description
+        return self.fill(contents, read_tensors(capture, description, self.order(description)))
+
+    def order(self, description: Description) -> Sequence[int]:
+        return range(len(description.tensors))
+
+    def fill(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
         store, start = self.load(contents.description).store(), 0
-        places = range(len(store.tensors))
-        for piece in read_tensors(capture, contents.description, places):
+        places = self.order(contents.description)
+        for piece in tensors:
             store.write([Range(places, start, len(piece))], [piece])
             start += len(piece)
         return contents
@@ -167,6 +179,6 @@ class BucketDraft:
 
     def _failure(self, error: OSError) -> SwarmfillError:
         self._may_delete = False  # It would only wait for the same error again.
-        return SwarmfillError(
+        return StorageFailed(
             f"Cannot save in {self._url}: {error.strerror}. No earlier checkpoint was lost."
         )

@@ -106,14 +106,14 @@ class _Copy:
         spare_bytes = size + SPARE_BYTES
         try:
             for chunk in _cut(self._whole, CHUNK_BYTES):
-                memory = None if self._file else _allocate(chunk.size, spare_bytes)
+                memory = None if self._file else allocate(chunk.size, spare_bytes)
                 if not (memory or self._file):
                     try:
-                        self._file = _open_file(size - chunk.start)
+                        self._file = open_file(size - chunk.start)
                     except OSError:
                         spare_bytes = min(_LAST_SPARE_BYTES, size // 8)
                         left = size - chunk.start - chunk.size
-                        if not (memory := _allocate(chunk.size, left + spare_bytes)):
+                        if not (memory := allocate(chunk.size, left + spare_bytes)):
                             raise
                 if memory:
                     self._memory.append(memory)
@@ -142,21 +142,26 @@ class _Copy:
     def close(self) -> None:
         self._memory.clear()
         if self._file:
-            with contextlib.suppress(OSError), self._file:
-                os.ftruncate(self._file.fileno(), 0)  # A forked data loader may hold it open.
+            discard_file(self._file)
 
     def _write(self, file: BufferedRandom, store: Store, chunk: Range) -> None:
-        """Writes a chunk and syncs it.
-
-        Dirty pages count as memory, and an error may show only at the sync.
-        """
         for piece, buffer in _buffered(chunk):
             store.scan([piece], [buffer]).run(1)
             file.write(buffer)
             self._written.update(buffer)
-        file.flush()
-        os.fdatasync(file.fileno())
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        write_out(file)
+
+
+def write_out(file: BufferedRandom) -> None:
+    """Dirty pages count as memory, and an error may show only at the sync."""
+    file.flush()
+    os.fdatasync(file.fileno())
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def discard_file(file: BufferedRandom) -> None:
+    with contextlib.suppress(OSError), file:
+        os.ftruncate(file.fileno(), 0)  # A forked data loader may hold it open.
 
 
 def _cut(whole: Range, most_bytes: int) -> Iterator[Range]:
@@ -170,7 +175,7 @@ def _buffered(chunk: Range) -> Iterator[tuple[Range, memoryview]]:
     return ((piece, buffer[: piece.size]) for piece in _cut(chunk, _PIECE_BYTES))
 
 
-def _allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
+def allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
     if headroom.free_memory_bytes() < size + spare_bytes:
         return None
     try:
@@ -188,7 +193,7 @@ def new_folder(size: int, prefix: str) -> Path:
     return _on_first_disk(size, lambda disk: Path(tempfile.mkdtemp("", prefix, disk.resolve())))
 
 
-def _open_file(size: int) -> BufferedRandom:
+def open_file(size: int) -> BufferedRandom:
     def open_in(folder: Path) -> BufferedRandom:
         with contextlib.ExitStack() as stack:
             file = stack.enter_context(tempfile.TemporaryFile(dir=folder))
@@ -200,10 +205,23 @@ def _open_file(size: int) -> BufferedRandom:
     return _on_first_disk(size, open_in, "neither in memory nor on a disk")
 
 
+def shares_first_disk(path: Path) -> bool:
+    """Whether `path` would lie on the disk that rescue files are tried on first."""
+    for folder in _folders():
+        with contextlib.suppress(OSError):
+            if not headroom.is_in_memory(folder):
+                return folder.stat().st_dev == Path(os.path.realpath(path)).parent.stat().st_dev
+    return False
+
+
+def _folders() -> Iterator[Path]:
+    return map(Path, filter(None, (os.environ.get("TMPDIR"), *_FOLDERS)))
+
+
 def _on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk") -> T:
     """Tries `use` on each folder that is on a disk and has room, until it succeeds."""
     refusals = []
-    for folder in map(Path, filter(None, (os.environ.get("TMPDIR"), *_FOLDERS))):
+    for folder in _folders():
         try:
             if headroom.is_in_memory(folder):
                 raise OSError(errno.ENOMEM, "It is in memory")

@@ -18,9 +18,12 @@ from pathlib import Path
 import xxhash
 
 from swarmfill import shortage
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.locations import Location
 from swarmfill.data.sampler import Sampler
-from swarmfill.errors import SwarmfillError
+from swarmfill.errors import StorageFailed, SwarmfillError
 from swarmfill.group import events
+from swarmfill.net import files
 from swarmfill.state.layout import Capture
 from swarmfill.worker import notice
 from swarmfill.worker.saving import backup
@@ -29,6 +32,9 @@ from swarmfill.worker.saving.saver import Saver
 log = logging.getLogger(__name__)
 
 FOLDER_PREFIX, FILE_NAME = "swarmfill-rescue-", "state.safetensors"
+LAST_SAVE_S = 60.0
+"""For so long after its first failure, a worker's last save is tried again."""
+_SAVE_AGAIN_S = 2.0
 _RETRY_S = 60.0
 _ALONE = "This worker is the only member left"
 _DAMAGED = "This worker has a damaged state that it could not repair"
@@ -37,12 +43,17 @@ _MENDING = (
     "in their files."
 )
 _NOTICED = "A notice of preemption has come while this worker waits for its data"
+_HELD_UP = "A notice of preemption has come, and this worker's checkpoint is held up"
+_UNSAVED = "This worker could not save its checkpoint"
+_FAILED = "This worker ends with an error, and knows of no other copy"
+_ENDING = "ending"
+"""The key of the one file that is written for any of the last four reasons."""
 
 
 def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
     """Logs `reason` with the path. It never raises: with no room it logs that, and gives None.
 
-    Of the files of one `series`, only the first and the latest stay.
+    Of the files of one `series`, only the first, the latest and those of later steps stay.
     """
     if path := _write(saver.state_bytes, lambda file: Path(saver.save(file)), reason, series):
         log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
@@ -76,7 +87,10 @@ def _write(
         nonlocal folder
         # The file must leave room for the checkpoint that the program may save beside it.
         folder = folder or backup.new_folder(2 * state_bytes(), prefix)
-        return save_to(folder / FILE_NAME)
+        path = save_to(folder / FILE_NAME)
+        with contextlib.suppress(PermissionError):  # A shared folder may be closed to readers.
+            files.sync(folder.parent)
+        return path
 
     try:
         # Memory is not waited for: a worker that can train and not save would then never train.
@@ -98,14 +112,24 @@ def _thin_out(latest: Path, prefix: str) -> None:
 
     The first shows the dispute as it began, and may hold a state that has since lost.
     """
-    files = [
+    earlier = [
         file
         for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
         if file.parent != latest and file.parent.lstat().st_uid == os.geteuid()
     ]
-    for file in sorted(files, key=lambda each: each.stat().st_mtime_ns)[1:]:
-        shutil.rmtree(file.parent, ignore_errors=True)
-        log.info("Deleted the rescue file %s, which an earlier start of this worker left.", file)
+    for file in sorted(earlier, key=lambda each: each.stat().st_mtime_ns)[1:]:
+        if not _is_further(file, latest / FILE_NAME):
+            shutil.rmtree(file.parent, ignore_errors=True)
+            text = "Deleted the rescue file %s, which an earlier start of this worker left."
+            log.info(text, file)
+
+
+def _is_further(file: Path, other: Path) -> bool:
+    """As after a restart from an older checkpoint."""
+    try:
+        return form.read(form.Stored(file)).step > form.read(form.Stored(other)).step
+    except ValueError:  # One of them is marked as damaged.
+        return False
 
 
 def _remove(file: Path | None) -> None:
@@ -118,12 +142,18 @@ class Rescue:
     """Decides when a worker needs a rescue file, and deletes it when the danger has passed."""
 
     def __init__(
-        self, saver: Saver, heard: notice.Notice, standing: Callable[[], events.Standing | None]
+        self,
+        saver: Saver,
+        heard: notice.Notice,
+        standing: Callable[[], events.Standing | None],
+        series: Callable[[], bytes],
     ) -> None:
+        """`series` is the same for each start of this worker, so that those do not fill a disk."""
+        self._series = series
         self._saver, self._notice, self._standing = saver, heard, standing
         self._lock = threading.Lock()
         self._files: dict[str, Path] = {}
-        """The rescue files, by the reason for which each was written."""
+        """The rescue files, under `_ALONE` and `_ENDING`."""
         self._run: bytes | None = None
         self._has_seen_death = self._closed = False
         self.samplers: Callable[[], Iterable[Sampler]] = tuple
@@ -132,7 +162,9 @@ class Rescue:
         """Whether the file was written just before the present series of suspect batches."""
         self._retry_at = -math.inf
         self._ended_well: bool | None = None
+        self._has_crashed = self._save_failed = self._has_trained_on = False
         self._waiting_since: float | None = None
+        self._wait_reason = _NOTICED
         self._watching = False
         self._damaged_file: Path | None = None
         self._damaged_step: int | None = None
@@ -171,25 +203,57 @@ class Rescue:
                 return
             if (standing := self._standing()) and standing.members > 1:
                 self._delete(_ALONE)
-            elif self._write(_ALONE):
+            elif self._write(_ALONE, _ALONE):
                 self._covers_suspects = self._faces_suspect()
             else:
                 self._retry_at = time.monotonic() + _RETRY_S
 
     @contextlib.contextmanager
-    def waiting(self) -> Iterator[None]:
+    def waiting(self, reason: str = _NOTICED) -> Iterator[None]:
         """Spans a wait that no notice can end, in which the program therefore cannot save."""
         self._notice.listen()
-        self._waiting_since = time.monotonic()
+        self._waiting_since, self._wait_reason = time.monotonic(), reason
         try:
             yield
         finally:
             self._waiting_since = None
 
-    def note_saved(self) -> None:
-        """The program has answered its notice with a checkpoint of its own."""
-        with self._lock:
-            self._delete(_NOTICED)
+    def save(self, path: Location, stalled: bool, keeps_up: bool, is_last: bool) -> Location:
+        """Saves a checkpoint of the program's. After a notice, any such save may be the last.
+
+        Nobody knows how long a notice is, so a last save that fails writes a rescue file before it
+        tries again.
+        """
+        heard, give_up_at = self._notice, math.inf
+        while True:
+            notices = heard.count
+            # A copy would take the disk's time from a last save.
+            keeps_up &= not (is_last or notices > heard.answered)
+            try:
+                saved = self._watched_save(path, stalled, keeps_up)
+            except Exception as error:
+                self._save_failed, self._has_trained_on = True, False
+                is_last |= heard.count > heard.answered
+                if not (is_last and isinstance(error, StorageFailed | OSError)):
+                    raise
+                if give_up_at == math.inf:
+                    with self._lock:
+                        self._write_last(_UNSAVED)
+                    give_up_at = time.monotonic() + LAST_SAVE_S
+                    log.warning("This worker tries to save for %.0f s more. %s", LAST_SAVE_S, error)
+                if time.monotonic() >= give_up_at:
+                    raise
+                time.sleep(_SAVE_AGAIN_S)
+            else:
+                heard.answered, self._save_failed = notices, False
+                if notices == heard.count:  # Or the rescue file may be of a later step.
+                    with self._lock:
+                        self._delete(_ENDING)
+                return saved
+
+    def note_training(self) -> None:
+        """The program trains on, so no save that has failed was its last."""
+        self._has_trained_on = True
 
     def keep_damaged(
         self,
@@ -209,31 +273,62 @@ class Rescue:
         _remove(self._damaged_file)
         self._damaged_file = self._damaged_step = None
 
-    def note_ending(self, well: bool) -> None:
-        """The first call counts, since a sync thread does not see its trainer's exception."""
+    def note_ending(self, well: bool, crashed: bool) -> None:
+        """The first call counts, since a sync thread does not see its trainer's exception.
+
+        A worker that is interrupted or handed over does not end well, and has not `crashed` either.
+        """
         if self._ended_well is None:
-            self._ended_well = well
+            self._ended_well, self._has_crashed = well, crashed
+
+    def keep_last_copy(self, leave: Callable[[], bool]) -> None:
+        """Writes the state of a worker that ends, if it has crashed or could not save.
+
+        `leave` says whether another copy stays. That does not excuse a last save, since the others
+        may be about to end with none of their own.
+        """
+        if not (self._has_crashed or self._save_failed):
+            return
+        if (self._save_failed and not self._has_trained_on) or not leave():
+            self._ended_well = False
+            with self._lock:
+                self._write_last(_UNSAVED if self._save_failed else _FAILED)
 
     def close(self) -> None:
         with self._lock:
             self._closed, self.samplers = True, tuple
-            for reason, path in list(self._files.items()):
+            for key, path in list(self._files.items()):
                 if self._ended_well:
-                    self._delete(reason)
+                    self._delete(key)
                 else:
                     log.warning("This worker's rescue file stays: %s.", path)
+
+    def _watched_save(self, path: Location, stalled: bool, keeps_up: bool) -> Location:
+        def note_piece() -> None:
+            self._waiting_since = self._waiting_since and time.monotonic()
+
+        with self.waiting(_HELD_UP):
+            if isinstance(path, Path) and backup.shares_first_disk(path):
+                self._waiting_since = None  # A rescue file would only make that disk slower.
+            return self._saver.save(path, stalled, keeps_up, note_piece)
 
     def _faces_suspect(self) -> bool:
         return any(each.faces_suspect() for each in self.samplers())
 
-    def _write(self, reason: str) -> bool:
-        if path := write(self._saver, reason):
-            self._delete(reason)
-            self._files[reason] = path
+    def _write_last(self, reason: str) -> None:
+        if self._saver.is_unsaved and not self._closed:
+            self._write(_ENDING, reason, self._series())
+
+    def _write(self, key: str, reason: str, series: bytes = b"") -> bool:
+        if path := write(self._saver, reason, series):
+            self._delete(key)
+            self._files[key] = path
         return path is not None
 
-    def _delete(self, reason: str) -> None:
-        _remove(self._files.pop(reason, None))
+    def _delete(self, key: str) -> None:
+        if path := self._files.pop(key, None):
+            self._saver.note_deleted(path)
+            _remove(path)
 
     def _begin_watch(self) -> None:
         """Runs in the signal's handler. A thread watches, since a read may block for minutes."""
@@ -250,8 +345,7 @@ class Rescue:
             since = self._waiting_since
             if since is not None and heard.presses(since) and self._saver.ready:
                 with self._lock:
-                    if not self._closed:
-                        self._write(_NOTICED)
+                    self._write_last(self._wait_reason)
                 break
             time.sleep(notice.LOOK_EVERY_S)
         self._watching = False

@@ -6,7 +6,6 @@ import contextlib
 import dataclasses
 import itertools
 import logging
-import os
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -19,10 +18,12 @@ from swarmfill.checkpoint.draft import draft_at
 from swarmfill.checkpoint.file_format import Contents, order
 from swarmfill.checkpoint.locations import Location
 from swarmfill.errors import CredentialsError, SwarmfillError
+from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Capture, is_swapped
 from swarmfill.transfer import root_of
 from swarmfill.worker.saving.custody import Copy
+from swarmfill.worker.saving.reading import Reading
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +49,9 @@ class Saver:
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
+        self._readings: list[Reading] = []
+        self._stored: dict[Location, tuple[bytes, int]] = {}
+        """The run and the step of the latest save, for each place that it went to."""
         self._entered: bytes | None = None
         self.entered_at_s = 0.0
         """When it first held a state of its present run."""
@@ -63,12 +67,28 @@ class Saver:
 
     def withdraw(self) -> None:
         """Returns once nothing is reading the state."""
-        with self._changed:
-            self._whole, self._changer = None, threading.current_thread()
+        me = threading.current_thread()
+        while True:
+            with self._changed:
+                busy = [r for r in self._readings if r.needs_state and r.thread is not me]
+                if not busy:
+                    self._whole, self._changer = None, me
+                    return
+            busy[0].release()
 
     @property
     def ready(self) -> bool:
         return self._whole is not None
+
+    @property
+    def is_unsaved(self) -> bool:
+        """Whether the state is whole, and this worker has put that step in no file."""
+        whole = self._whole
+        return whole is not None and (self._origin()[0], whole[0]) not in self._stored.values()
+
+    def note_deleted(self, path: Path) -> None:
+        with self._changed:
+            self._stored = {at: held for at, held in self._stored.items() if at != path}
 
     def state_bytes(self) -> int:
         with self._changed:
@@ -81,16 +101,33 @@ class Saver:
             self._require_sound()
         return result
 
-    def save(self, path: Location, stalled: bool = False) -> Location:
-        """A run that has `stalled` may have been replaced while it still took steps."""
+    def save(
+        self,
+        path: Location,
+        stalled: bool = False,
+        keeps_up: bool = False,
+        on_piece: Callable[[], object] = bool,
+    ) -> Location:
+        """A run that has `stalled` may have been replaced while it still took steps.
+
+        Updates wait until the storage has taken the state, unless this worker `keeps_up`.
+        """
         with contextlib.closing(draft_at(path, own=True)) as draft:
-            with self._changed:
-                step, capture = self._await_whole()
-                run, doubt = self._origin()
-                contents = self._contents(run, step, capture, stalled)
-                contents = draft.write(contents, capture)
-                self._require_sound()
+            with contextlib.ExitStack() as stack:
+                with self._changed:
+                    step, capture = self._await_whole()
+                    run, doubt = self._origin()
+                    contents = self._contents(run, step, capture, stalled)
+                    source = capture, draft.order(contents.description), contents.description.nbytes
+                    reading = Reading(*source, self._changed, self._require_sound, keeps_up)
+                    stack.callback(self._end, reading)
+                    self._readings.append(reading)
+                contents = draft.fill(contents, reading.pieces(on_piece))
+                reading.require_sound()
             placed = draft.place(contents, doubt)
+        with self._changed:
+            same = (at for at, held in self._stored.items() if held == (run, step))
+            self._stored = dict.fromkeys((*same, placed.path), (run, step))
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
         return placed.path
@@ -118,9 +155,13 @@ class Saver:
                     tail,
                 )
                 form.write(file, len(text) + -len(text) % form.LENGTH.size, text, data)
-                file.flush()
-                os.fsync(file.fileno())
-        return draft.rename(path)
+        files.publish(draft, path)
+        return path
+
+    def _end(self, reading: Reading) -> None:
+        with self._changed:
+            self._readings = [each for each in self._readings if each is not reading]
+            reading.close()
 
     def _await_whole(self) -> tuple[int, Capture]:
         wait_s = 0.0 if self._changer is threading.current_thread() else _WAIT_S

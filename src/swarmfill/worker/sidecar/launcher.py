@@ -53,6 +53,8 @@ class Launcher:
         self._uncrowded = threading.Event()
         self._news = Inbox[tuple[int, object]]()
         self._addresses = Inbox[tuple[str, ...]]()
+        self._copies, self._parting_copies = Inbox[pipe.Copies](), Inbox[pipe.Copies | None]()
+        self.was_interrupted = False
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self._follows = 0
@@ -176,8 +178,25 @@ class Launcher:
                 return self._addresses.get(timeout=1.0)
         return ()
 
+    def copies(self) -> pipe.Copies | None:
+        """None if the sidecar has ended."""
+        self.tell(pipe.AskCopies())
+        while not self._failures:
+            with contextlib.suppress(queue.Empty):
+                return self._copies.get(timeout=1.0)
+        return None
+
+    def leave(self) -> bool:
+        """Leaves the group, and returns whether a member that holds the state is known to stay."""
+        _hang_up(self._commands)
+        with contextlib.suppress(queue.Empty):
+            if copies := self._parting_copies.get(timeout=_EXIT_S):
+                return copies.members > 0
+        return False
+
     def interrupt(self) -> None:
         """Leaves the group, and ends every wait with `WorkerClosed`. Safe from any thread."""
+        self.was_interrupted |= not self._failures
         self._fail(WorkerClosed("This worker was interrupted, and has left the group."))
 
     def close(self) -> None:
@@ -264,6 +283,8 @@ class Launcher:
                         self._parted.set()
                     case pipe.Addresses(members=members):
                         self._addresses.put(members)
+                    case pipe.Copies(is_parting=is_parting):
+                        (self._parting_copies if is_parting else self._copies).put(news)
                     case pipe.Fingerprints():
                         self.on_fingerprints(news)
                     case pipe.Revoked(entry=entry):
@@ -274,6 +295,7 @@ class Launcher:
                         self._steer_pull(news, follows)
                         self._news.put((follows, news))
                 del news  # An update must not outlive its step here.
+        self._parting_copies.put(None)
         _hang_up(self._commands)  # The sidecar then ends, if it has not, and the lifeline says why.
 
     def _steer_pull(self, news: object, follows: int) -> None:
@@ -304,10 +326,11 @@ def _spawn(descriptors: list[int]) -> subprocess.Popen[bytes]:
         # Later threads then share the first ones' heaps. A thread that finds no addresses for a
         # heap of its own cannot allocate its thread-local data, and glibc aborts the process.
         settings.setdefault("MALLOC_ARENA_MAX", "3")
-    return subprocess.Popen(
-        [sys.executable, "-PS", str(Path(__file__).with_name("boot.py")), *arguments],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.DEVNULL,
-        pass_fds=descriptors,
-        env=settings,
-    )
+    with forks.gate:  # `Popen` waits for the end of a pipe, which a fork would hold open.
+        return subprocess.Popen(
+            [sys.executable, "-PS", str(Path(__file__).with_name("boot.py")), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            pass_fds=descriptors,
+            env=settings,
+        )

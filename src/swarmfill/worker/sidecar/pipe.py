@@ -70,6 +70,23 @@ class Addresses(events.Event, frozen=True):
     members: tuple[str, ...]
 
 
+class AskCopies(events.Event, frozen=True):
+    pass
+
+
+class Copies(events.Event, frozen=True):
+    """What the sidecar knows of the run's other copies."""
+
+    step: int
+    """The last that it has received."""
+    members: int
+    """How many other members of a working group hold the state, and keep up."""
+    trainers: int
+    """How many of those have a rank."""
+    is_parting: bool = False
+    """It comes unasked, as the worker leaves. Of several that leave at once, the last counts 0."""
+
+
 class Fingerprints(events.Event, frozen=True):
     """The hash of each tensor and plain value, at a step whose roots differed. Sent both ways."""
 
@@ -107,8 +124,9 @@ class Long(events.Event, frozen=True):
     size_bytes: int
 
 
-ToSidecar = events.Command | Figures | Trainers | Fingerprints | AskAddresses | Lent | Long
-ToTrainer = events.Notice | Addresses | Fingerprints | Following | Revoked | Logged | Lent | Long
+_BothWays = Fingerprints | Lent | Long
+ToSidecar = events.Command | Figures | Trainers | AskAddresses | AskCopies | _BothWays
+ToTrainer = events.Notice | Addresses | Copies | Following | Revoked | Logged | _BothWays
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30
 

@@ -28,6 +28,7 @@ from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
 log = logging.getLogger(__name__)
 
 _CANCEL_S = 1.0
+_CUT_OFF: tuple[events.Cause, ...] = "majority", "stranded", "waking"
 _JOIN_FIRST_S = 0.1
 """How long the services' import waits for the admission, which it would otherwise slow down."""
 _COMMANDS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToSidecar)
@@ -83,8 +84,11 @@ class Relay:
             port.announce_leaving(self._listener.port)
             self._group.submit(events.Leave())
             with contextlib.suppress(TimeoutError):  # The node may be stuck.
-                while await asyncio.wait_for(self._parting.get(), 2 * LEAVE_S) != events.Left():
-                    pass
+                parting = None
+                while parting != events.Left():
+                    parting = await asyncio.wait_for(self._parting.get(), 2 * LEAVE_S)
+                    with contextlib.suppress(ConnectionError):
+                        self._trainer.send(self._copies(is_parting=True))
             # `wait_for` can swallow a cancellation, and a task that lives on would keep the port.
             asyncio.get_running_loop().call_later(_CANCEL_S, os._exit, 0)
             for task in running:
@@ -140,7 +144,8 @@ class Relay:
         | pipe.Figures
         | pipe.Trainers
         | pipe.Fingerprints
-        | pipe.AskAddresses,
+        | pipe.AskAddresses
+        | pipe.AskCopies,
     ) -> None:
         match message:
             case pipe.Figures(join=join):
@@ -152,10 +157,24 @@ class Relay:
             case pipe.AskAddresses(learners=learners):
                 others = self._group.learners() if learners else ()
                 self._trainer.send(pipe.Addresses((*self._group.addresses(own=True), *others)))
+            case pipe.AskCopies():
+                self._trainer.send(self._copies(is_parting=False))
             case _:
                 if isinstance(message, events.Follow):
                     self._group.in_order(lambda: self._trainer.send(pipe.Following()))
                 self._group.submit(message)
+
+    def _copies(self, is_parting: bool) -> pipe.Copies:
+        """A leave that has not been decided shows that the others may be gone."""
+        group = self._group.status()
+        is_cut_off = group.stall_cause in _CUT_OFF or (is_parting and group.member)
+        others = [
+            each
+            for each in group.members
+            if each.name != group.name and each.proven_member and not (each.lagging or is_cut_off)
+        ]
+        trainers = sum(each.rank is not None for each in others)
+        return pipe.Copies(group.step, len(others), trainers, is_parting)
 
     def _pass_fingerprints(self, name: str, theirs: Fingerprints) -> None:
         with contextlib.suppress(ConnectionError):

@@ -1,0 +1,202 @@
+"""No worker lets go of what may be the last copy without trying to keep it."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill import headroom
+from swarmfill.net import files
+from swarmfill.net.authority import throwaway_run
+from swarmfill.worker.saving import backup, rescue
+from tests.checkpoint.buckets import bucket as bucket
+from tests.checkpoint.buckets import s3_port as s3_port
+from tests.cli.site import eventually
+from tests.ports import free_address
+from tests.worker.rescue_files import rescue_files
+
+
+def new_state():
+    return {"weights": np.zeros(4, np.float32)}
+
+
+def step_in(place):
+    step = swarmfill.restore(state := new_state(), place)
+    assert state["weights"].tolist() == [step] * 4
+    return step
+
+
+class Machine:
+    def __init__(self, folder):
+        self.folder, self.keys = folder, throwaway_run(folder / "keys", "abc")
+        self.address = free_address()
+
+    def worker(self, name="a", until=3, restored=None, **founding):
+        """`a` founds, and the others join it."""
+        state, is_founder = new_state(), name == "a"
+        if restored:
+            founding["step"] = swarmfill.restore(state, restored)
+        config = swarmfill.Config(
+            credentials=self.keys[name],
+            listen=self.address if is_founder else "127.0.0.1:0",
+            neighbors=[] if is_founder else [self.address],
+        )
+        enter = swarmfill.found if is_founder else swarmfill.join
+        weights = state["weights"]
+        worker = enter(state, lambda _: np.add(weights, 1, out=weights), config, **founding)
+        while worker.step < until:
+            worker.commit([1.0])
+        return worker
+
+    def rescued(self):
+        return sorted(map(step_in, rescue_files(self.folder)))
+
+
+@pytest.fixture
+def machine(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(backup, "_FOLDERS", ())
+    monkeypatch.setattr(headroom, "is_in_memory", lambda folder: False)
+    before = signal.signal(signal.SIGTERM, lambda *_: None)
+    yield Machine(tmp_path)
+    signal.signal(signal.SIGTERM, before)
+
+
+def test_a_worker_that_raises_before_it_hears_that_the_others_went_keeps_its_state(machine):
+    with ThreadPoolExecutor() as pool, pytest.raises(IndexError):
+        others = [pool.submit(lambda n=n: machine.worker(n, 10).close()) for n in "bc"]
+        with machine.worker(until=10, size=3):
+            for each in others:
+                each.result()
+            raise IndexError
+    assert machine.rescued() == [10]
+
+
+def test_of_workers_that_all_raise_at_once_the_last_to_leave_keeps_its_state(machine):
+    together = threading.Barrier(3)
+
+    def crash(name, **founding):
+        with contextlib.suppress(IndexError), machine.worker(name, 10, **founding):
+            together.wait(60)
+            raise IndexError
+
+    with ThreadPoolExecutor() as pool:
+        for each in [pool.submit(crash, "a", size=3), *(pool.submit(crash, n) for n in "bc")]:
+            each.result()
+    assert set(machine.rescued()) == {10}
+
+
+def test_a_worker_that_raises_beside_a_live_member_writes_nothing(machine):
+    def crash():
+        with contextlib.suppress(IndexError), machine.worker("b", 10):
+            raise IndexError
+
+    with ThreadPoolExecutor() as pool:
+        crashed = pool.submit(crash)
+        with machine.worker(until=10, size=2):
+            crashed.result()
+    assert machine.rescued() == []
+
+
+def test_an_orderly_end_an_interrupt_and_a_crash_before_any_step_write_nothing(machine):
+    machine.worker().close()
+    with pytest.raises(swarmfill.WorkerClosed), machine.worker() as worker:
+        worker.interrupt()
+        worker.commit([1.0])
+    with pytest.raises(IndexError), machine.worker(until=0):
+        raise IndexError
+    assert machine.rescued() == []
+
+
+def test_a_worker_whose_sidecar_is_killed_keeps_its_state(machine):
+    with pytest.raises(swarmfill.WorkerClosed), machine.worker() as worker:
+        sidecar = worker._engine.sidecar._process.result()
+        sidecar.kill()
+        sidecar.wait()
+        worker.commit([1.0])
+    assert machine.rescued() == [3]
+
+
+def test_a_program_that_never_closes_its_worker_keeps_its_state_too(tmp_path):
+    program = (
+        "import sys, pathlib, numpy, swarmfill.headroom, swarmfill.net.authority as authority\n"
+        "swarmfill.headroom.is_in_memory = lambda folder: False\n"
+        "keys = authority.throwaway_run(pathlib.Path(sys.argv[1]), 'a')\n"
+        "config = swarmfill.Config(credentials=keys['a'], listen='127.0.0.1:0')\n"
+        "w = numpy.zeros(4, 'f')\n"
+        "worker = swarmfill.found({'weights': w}, lambda _: numpy.add(w, 1, out=w), config)\n"
+        "worker.commit([1.0])\n"
+        "raise IndexError"
+    )
+    line, settings = [sys.executable, "-c", program, tmp_path / "keys"], {"TMPDIR": str(tmp_path)}
+    assert (
+        b"IndexError" in subprocess.run(line, env=os.environ | settings, capture_output=True).stderr
+    )
+    assert [*map(step_in, rescue_files(tmp_path))] == [1]
+
+
+def test_a_crash_after_each_restart_keeps_the_first_the_furthest_and_the_latest(machine):
+    with machine.worker(until=1) as worker:
+        saved = worker.save(machine.folder / "checkpoint")
+    for step in 2, 9, 4, 4, 5:
+        with pytest.raises(IndexError), machine.worker(until=step, restored=saved):
+            raise IndexError
+    assert machine.rescued() == [2, 5, 9]
+
+
+def test_a_failed_save_at_the_end_leaves_a_rescue_file_though_the_program_ends_well(machine):
+    with machine.worker() as worker, pytest.raises(swarmfill.SwarmfillError):
+        worker.save(machine.folder / "unmounted/checkpoint")
+    assert machine.rescued() == [3]
+
+
+def test_a_failed_save_that_a_later_one_makes_good_leaves_none(machine):
+    with machine.worker() as worker:
+        with pytest.raises(swarmfill.SwarmfillError):
+            worker.save(machine.folder / "unmounted/checkpoint")
+        worker.save(machine.folder / "checkpoint")
+        worker.commit([1.0])
+    assert machine.rescued() == []
+
+
+@pytest.mark.parametrize("fault", ["refuses", "stalls"])
+def test_after_a_notice_the_rescue_file_comes_first_and_the_save_outlasts_an_outage(
+    machine, bucket, fault
+):
+    rescued = []
+
+    def until_there_is_a_rescue_file(method, path):
+        if fault == "stalls" and not rescued:
+            eventually(machine.rescued)
+        rescued.extend(machine.rescued())
+        return None if rescued else 403
+
+    with machine.worker() as worker:
+        bucket.proxy.meddle = until_there_is_a_rescue_file
+        signal.raise_signal(signal.SIGTERM)
+        assert step_in(worker.save(bucket.url)) == 3
+        assert set(rescued) == {3} and machine.rescued() == []
+
+
+def test_a_last_save_gives_up_in_the_end_and_its_rescue_file_stays(machine, monkeypatch):
+    monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0, raising=False)
+    with machine.worker() as worker, pytest.raises(swarmfill.SwarmfillError, match="Cannot write"):
+        signal.raise_signal(signal.SIGTERM)
+        worker.save(machine.folder / "unmounted/checkpoint")
+    assert machine.rescued() == [3]
+
+
+def test_a_rescue_files_name_and_that_of_its_folder_are_synced(machine, monkeypatch):
+    with machine.worker() as worker:
+        engine, synced = worker._engine, []
+        monkeypatch.setattr(files, "sync", synced.append)
+        capture = engine.read(lambda capture: capture)
+        path = rescue.write_damaged(engine._saver, 3, capture, lambda: {"weights": 3})
+    assert synced[-2:] == [path.parent, machine.folder]
