@@ -4,7 +4,7 @@
 
 #include <math.h>
 
-enum { RUN_VALUES = 4096, LOCKS = 61 };
+enum { RUN_VALUES = 4096, LOCKS = 61, EXPONENT = 0x7f800000 };
 
 #if defined(__x86_64__) && defined(__GLIBC__)
 #define WIDE __attribute__((target_clones("avx2", "default")))
@@ -109,9 +109,21 @@ PyObject *copy_floats(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(peak);
 }
 
+/* One step of SplitMix64. */
+static inline uint64_t mixed(uint64_t word) {
+    word += 0x9e3779b97f4a7c15;
+    word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
+    word = (word ^ word >> 27) * 0x94d049bb133111eb;
+    return word ^ word >> 31;
+}
+
 /* A row is a bfloat16 scale and then the codes. Byte j holds value j, and in its higher bits the
-   values that lie whole multiples of the codes' length further on. */
-static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t start, const Term *terms, size_t count, int bits) {
+   values that lie whole multiples of the codes' length further on.
+
+   The codes and the scale are each rounded up or down so that their mean is right. The nearest level
+   is the one that a large term is on already, so rounding to that would erase every small term. See
+   journal/bugs/sum-rounds-the-lighter-worker-away.md. */
+static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t start, const Term *terms, size_t count, int bits, uint64_t seed) {
     const int top = (1 << bits) - 1, bytes = ROW_VALUES * bits / 8;
     float total[ROW_VALUES] = {0};
     for (const Term *term = terms; term < terms + count; term++) {
@@ -123,15 +135,17 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     }
     int32_t largest = 0;
     for (int at = 0; at < ROW_VALUES; at++) largest = GREATER(largest, magnitude(total[at]));
-    Word scale = {.value = (Word){largest}.value * (2.0f / top)};
-    scale.bits = (scale.bits + 0x7fff + (scale.bits >> 16 & 1)) & 0xffff0000;
+    /* The values' digits make each row and each sum of sums draw anew, wherever the row lies. */
     uint32_t hash = 0;
-    for (uint32_t at = 0; at < ROW_VALUES; at++) hash += (Word){.value = total[at]}.bits * TIE_FACTOR(at);
-    const uint32_t inverted = tie_mask(hash);
-    const Word divisor = {scale.bits | inverted << 31};
+    for (uint32_t at = 0; at < ROW_VALUES; at++) hash += ((Word){.value = total[at]}.bits & ~EXPONENT) * TIE_FACTOR(at);
+    const uint64_t draw = mixed(seed + hash);
+    const Word exact = {.value = (Word){largest}.value * (2.0f / top)};
+    /* A lone term keeps its codes and erases nothing, so a lone worker's run can be repeated exactly. */
+    const Word scale = {exact.bits + (count > 1 ? draw >> 48 : 0x7fff + (exact.bits >> 16 & 1))};
     uint8_t codes[ROW_VALUES];
     for (int at = 0; at < ROW_VALUES; at++) {
-        float level = total[at] / divisor.value + (top + 1) / 2;
+        int32_t dither = ((uint32_t)draw + at * PLACE_STRIDE) & 0xffff;
+        float level = total[at] / exact.value + top / 2.0f + (dither + 0.5f) / 0x10000;
         level = level > 0 ? level : 0; /* Also for the NaN that a row of zeros gives. */
         codes[at] = (int)(level < top ? level : top);
     }
@@ -139,16 +153,16 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     for (int at = 0; at < bytes; at++) {
         uint8_t packed = 0;
         for (int lane = 0; lane < 8 / bits; lane++) packed |= codes[lane * bytes + at] << lane * bits;
-        out[start + SCALE_BYTES + at] = packed ^ inverted;
+        out[start + SCALE_BYTES + at] = packed;
     }
 }
 
 static size_t unit_bytes(int bits) { return bits == 32 ? sizeof(float) : row_bytes(bits); }
 
-WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int bits) {
+WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int bits, uint64_t seed) {
     for (size_t start = 0; start < size; start += unit_bytes(bits)) {
-        if (bits == 4) add_row(out, start, terms, count, 4);
-        else add_row(out, start, terms, count, 2);
+        if (bits == 4) add_row(out, start, terms, count, 4, seed);
+        else add_row(out, start, terms, count, 2, seed);
     }
 }
 
@@ -156,7 +170,8 @@ PyObject *add_up(PyObject *module, PyObject *args) {
     Py_buffer out;
     PyObject *list;
     int bits;
-    if (!PyArg_ParseTuple(args, "w*O!i", &out, &PyList_Type, &list, &bits)) return NULL;
+    unsigned long long step;
+    if (!PyArg_ParseTuple(args, "w*O!iK", &out, &PyList_Type, &list, &bits, &step)) return NULL;
     size_t wanted = PyList_GET_SIZE(list), count = 0;
     Term *terms = zeroed(wanted + 1, sizeof *terms);
     if (!terms) PyErr_NoMemory();
@@ -167,7 +182,7 @@ PyObject *add_up(PyObject *module, PyObject *args) {
     if (!PyErr_Occurred()) {
         Py_BEGIN_ALLOW_THREADS
         if (bits == 32) add_floats(out.buf, out.len, terms, count);
-        else add_rows(out.buf, out.len, terms, count, bits);
+        else add_rows(out.buf, out.len, terms, count, bits, mixed(step));
         Py_END_ALLOW_THREADS
     }
     while (count) PyBuffer_Release(&terms[--count].view);

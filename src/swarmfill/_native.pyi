@@ -26,8 +26,11 @@ def pack(variant: str, block: bytes, /) -> bytes | None:
 def unpack(variant: str, packed: bytes, size_bytes: int, /) -> bytes | None:
     """None if that is no packed block of this size."""
 
-def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, /) -> None:
-    """The sum of the terms, each times its weight. Rows of 4 or 2 bits are quantized again."""
+def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, step: int, /) -> None:
+    """The sum of the terms, each times its weight. Rows of 4 or 2 bits are quantized again.
+
+    That rounds at random, with no bias. The same terms and `step` give the same bits everywhere.
+    """
 
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
     """Returns the largest magnitude among them, or NaN if one is."""

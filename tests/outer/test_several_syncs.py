@@ -15,6 +15,7 @@ from swarmfill.outer.passes import Passes
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, Offered
 from swarmfill.outer.state import OuterState
+from swarmfill.updates import quantized
 
 LENGTHS = [130, 130, 129, 130, 129]
 
@@ -36,7 +37,7 @@ def step(offers, due=None):
         terms |= {name: (packed, weight)} if weight else {}
     total = np.zeros(len(own) * 3 * 34, np.uint8)
     if terms:
-        _native.add_up(total, list(terms.values()), 4)
+        _native.add_up(total, list(terms.values()), 4, 0)
     others = tuple(name for name in offers if name not in terms)
     return swarmfill.Update(
         *(1, tuple(terms), sum(weight for _, weight in terms.values()), total.tobytes()),
@@ -81,8 +82,13 @@ def test_it_gives_the_same_bits_if_the_weights_divide_exactly(seed):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_with_any_weights_it_differs_by_far_less_than_the_sums_rounding(seed):
-    together, apart = both_ways(seed, "float32", [0.3, 7, 11, 100])
-    assert np.median(np.abs(together - apart)) < 0.01 * np.median(np.abs(apart))
+    both_ways(seed, "float32", weights := [0.3, 7, 11, 100])
+    draw = np.random.default_rng(seed)
+    offers = [(offer(draw.normal(size=LENGTHS[0]), weight)[0], weight) for weight in weights]
+    packed, largest = Packer().pack(offers)
+    for sent, (rows, weight) in zip(packed, offers, strict=True):
+        together, apart = (quantized.decode(each.tobytes(), "quantized4") for each in (sent, rows))
+        assert np.allclose(largest * together, weight * apart, rtol=0.004, atol=0)
 
 
 def test_a_sync_that_no_trainer_has_reached_is_left_for_the_next_step():

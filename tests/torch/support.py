@@ -47,11 +47,11 @@ def adamw(seed, net=None, **options):
     return model, optimizer, Replica(model, optimizer, **options)
 
 
-def sum_of_rows(offers, weights):
+def sum_of_rows(offers, weights, step=0):
     """As the owner of a stripe makes it."""
     terms = [(np.asarray(each), weight) for each, weight in zip(offers, weights, strict=True)]
     total = np.empty_like(terms[0][0])
-    _native.add_up(total, terms, total.shape[1] // 8)
+    _native.add_up(total, terms, total.shape[1] // 8, step)
     return torch.from_numpy(total)
 
 
@@ -60,7 +60,7 @@ def update_from(step, contributions, weights=None):
     names = tuple(f"w{rank}" for rank in range(len(contributions)))
     ranks = tuple(range(len(names)))
     if contributions[0].dtype == np.uint8:
-        total = sum_of_rows(contributions, weights).numpy()
+        total = sum_of_rows(contributions, weights, step - 1).numpy()
     else:
         with np.errstate(all="ignore"):
             pairs = zip(contributions, weights, strict=True)

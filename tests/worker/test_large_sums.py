@@ -68,7 +68,10 @@ def test_quantized_gradients_are_summed_on_the_way(tmp_path, width, rows):
         assert payloads.get(update.step, update.payload) == update.payload
         terms = [WEIGHTS[n] * quantized.decode(given[n], reduction) for n in update.contributors]
         exact = sum(terms, np.zeros(64 * rows)) / (update.weight or 1)
-        assert np.abs(update.mean - exact).max() <= 1.1 * np.abs(exact).max() / ((1 << width) - 1)
+        errors, level = update.mean - exact, 2 * np.abs(exact).max() / ((1 << width) - 1)
+        assert np.abs(errors).max() <= 1.06 * level and np.abs(errors).mean() <= 0.36 * level
+        assert abs(errors.mean()) <= 2 * level / len(errors) ** 0.5
+    assert len({*payloads.values()} - {b""}) > 3, "each step rounds the same sum in its own way"
     assert {len(update.contributors) for update in seen["c"]} >= {0, 3}
 
 

@@ -34,3 +34,5 @@ class Exchange(NamedTuple):
     """Those that it sends to or hears from."""
     me: Member
     owners: frozenset[str]
+    step: int
+    """The step on which the gradients were computed."""

@@ -22,7 +22,7 @@ Values = NDArray[np.float32]
 
 NOTE = "buffers"
 """The buffers' key among the replicated state's plain values."""
-ROUNDING = 2.0**-6
+ROUNDING = 2.0**-5
 """More than a move loses on its way through a streaming sum, as a share of its size."""
 _FAR, _LEAST_FAULT = 100, 1e4
 """A move of so many times the median and the largest value is taken for a flipped bit. A buffer

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import torch
 
+from swarmfill.outer.state import OuterState
 from swarmfill.torch import StreamingDiLoCo
 from tests.torch.support import Net, loss_of, replicated
 
@@ -94,6 +95,19 @@ def wait_for(condition):
 def assert_equal_states(*trainers):
     first, *others = (replicated(trainer.replica.state) for trainer in trainers)
     assert all(other == first for other in others)
+
+
+def record_steps_of_syncs(monkeypatch):
+    """By sync, the group's step on which its offers were made."""
+    steps, apply = {}, OuterState.apply
+
+    def recording(state, update, *more):
+        outcome = apply(state, update, *more)
+        steps.update({sync.number: update.step - 1 for sync in outcome.syncs})
+        return outcome
+
+    monkeypatch.setattr(OuterState, "apply", recording)
+    return steps
 
 
 def counts(name):

@@ -8,14 +8,17 @@ import torch
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
 from tests.torch.schemes.lockstep import keep_in_lockstep
-from tests.torch.schemes.streaming import Trainer, assert_equal_states
+from tests.torch.schemes.streaming import Trainer, assert_equal_states, record_steps_of_syncs
 from tests.torch.support import Net, bits, loss_of, sum_of_rows, together
 
 STEPS, INNER_STEPS, MOMENTUM = 90, 6, 0.9
 
 
-def by_the_rule(width, parts, overlap):
-    """Three models, the group's weights by part, and the mean loss of each step."""
+def by_the_rule(width, parts, overlap, summed_at):
+    """Three models, the group's weights by part, and the mean loss of each step.
+
+    `summed_at` has the group's step for each sync, which seeds the rounding of its sum.
+    """
     trainers, rule = [Trainer(Net(0)) for _ in range(3)], Rule(width, 1.0, MOMENTUM)
     lives = [Live((p for p in t.model.parameters() if p.requires_grad), parts) for t in trainers]
 
@@ -47,7 +50,8 @@ def by_the_rule(width, parts, overlap):
         if copies := bases.pop(due := step - overlap, None):
             turn, part = divmod(due // stride - 1, parts)
             offers = [rule.offer(synced[part], base) for base in copies]
-            total = sum_of_rows(offers, [weight := min(due, INNER_STEPS)] * 3)
+            weight = min(due, INNER_STEPS)
+            total = sum_of_rows(offers, [weight] * 3, summed_at[due // stride - 1])
             rule.apply(synced[part], momenta[part], total, 3 * weight, turn)
             for live, base in zip(lives, copies, strict=True):
                 if step <= STEPS:
@@ -58,6 +62,7 @@ def by_the_rule(width, parts, overlap):
 @pytest.mark.parametrize(("width", "parts", "overlap"), [(4, 6, 2), (2, 2, 3)])
 def test_three_workers_follow_the_rule_exactly(configs, monkeypatch, width, parts, overlap):
     keep_in_lockstep(monkeypatch, overlap)
+    summed_at = record_steps_of_syncs(monkeypatch)
     options = {"bits": width, "parts": parts, "overlap": overlap, "outer_momentum": MOMENTUM}
     trainers = [Trainer(Net(seed), inner_steps=INNER_STEPS, **options) for seed in range(3)]
 
@@ -69,7 +74,7 @@ def test_three_workers_follow_the_rule_exactly(configs, monkeypatch, width, part
         return commits, worker.loss
 
     results = together(configs, [trainer.replica for trainer in trainers], loop)
-    models, synced, losses = by_the_rule(width, parts, overlap)
+    models, synced, losses = by_the_rule(width, parts, overlap, summed_at)
     assert statistics.mean(losses[STEPS // 2 :]) < losses[0] / 4  # Over several of its swings.
     assert_equal_states(*trainers)
     assert bits(map(trainers[0].replica._synced.weights, range(parts))) == bits(synced)

@@ -44,12 +44,13 @@ def test_zeros_stay_zeros(bits):
     assert not quantizer.decode(quantizer.encode(torch.zeros(100))).any()
 
 
-@pytest.mark.parametrize(("bits", "error"), [(2, 0.8), (4, 0.16)])
+@pytest.mark.parametrize(("bits", "error"), [(2, 0.6), (4, 0.12)])
 def test_the_groups_sum_of_rows_decodes_to_the_weighted_mean(bits, error):
     quantizer, weights = Quantizer(bits), [5, 3, 2]
-    total = sum_of_rows([quantizer.encode(noise(640, seed)) for seed in range(3)], weights)
+    offers = [quantizer.encode(noise(640, seed)) for seed in range(3)]
+    means = [quantizer.decode(sum_of_rows(offers, weights, step), 1 / 10) for step in range(100)]
     exact = sum(weight / 10 * noise(640, seed) for seed, weight in enumerate(weights))
-    assert (quantizer.decode(total, 1 / 10) - exact).norm() < error * exact.norm()
+    assert (sum(means) / 100 - exact).norm() < error * exact.norm()
 
 
 def test_the_outer_step_is_pytorchs_nesterov():
@@ -93,6 +94,39 @@ def test_steps_taken_during_a_sync_are_kept_and_offers_count_by_weight():
     live += shift(synced, base)
     assert synced.tolist() == [3.75] * 64
     assert live.tolist() == [103.75] * 64
+
+
+@pytest.mark.parametrize("bits", [2, 4])
+@pytest.mark.parametrize(
+    "regions",
+    [
+        [[(4, 1), (1, 1)]],
+        [[(32, 1), (1, 1)]],
+        [[(8, 8), (2, 2)]],
+        [[(1, 1)] * 12, [(1, 0.5)]],
+        [[(16, 1), (1, 1)], [(3, 2), (1, 1), (1, 0.5)], [(1, 1)]],
+    ],
+    ids=["4:1", "32:1", "a slow worker", "a region of one", "three regions"],
+)
+def test_each_worker_has_its_share_of_the_weighted_mean(bits, regions):
+    """Each worker has a weight and a speed. A region is summed first, as the group does it."""
+    workers, count = [each for region in regions for each in region], 64 * 500
+    rule, synced, momentum = Rule(bits, 1.0, 0.0), torch.zeros(count), torch.zeros(count)
+    lives, moves = torch.zeros(2, len(workers), count)
+    weights, speeds = torch.tensor(workers, dtype=torch.float32).T
+    for turn in range(40):
+        move = noise(moves.numel()).view_as(moves) * speeds[:, None]
+        lives, moves = lives + move, moves + move
+        bases = lives.clone()
+        offers = iter([rule.offer(synced, base) for base in bases])
+        sums = [sum_of_rows([next(offers) for _ in r], [w for w, _ in r], turn) for r in regions]
+        total = sum_of_rows(sums, [1] * len(sums), turn)
+        rule.apply(synced, momentum, total, float(weights.sum()), turn)
+        lives += synced - bases
+    shares = torch.linalg.lstsq(moves.T.double(), synced[:, None].double()).solution[:, 0]
+    assert (shares / (weights / weights.sum())).tolist() == pytest.approx(
+        [1] * len(workers), abs=0.08
+    )
 
 
 @pytest.mark.parametrize("bits", [2, 4])
@@ -153,7 +187,7 @@ def test_weights_that_a_mask_holds_still_do_not_drift(precision):
         for number, live in enumerate(workers):
             live += noise(count, 2 + 2 * turn + number).sign() * trained
         bases = [live.to(torch.float32, copy=True) for live in workers]
-        total = sum_of_rows([rule.offer(synced, base) for base in bases], [1, 1])
+        total = sum_of_rows([rule.offer(synced, base) for base in bases], [1, 1], turn)
         rule.apply(synced, momentum, total, 2.0, turn)
         for live, base in zip(workers, bases, strict=True):
             live += shift(synced, base)

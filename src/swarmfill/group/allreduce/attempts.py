@@ -138,7 +138,9 @@ class Attempts:
         peers = {name: member for name, member in view.members.items() if name in names}
         owners = frozenset(stripes.owners(view, plan))
         return Exchange(
-            view.run, plan, view.reduction, duties, contribution, view.members, peers, me, owners
+            *(view.run, plan, view.reduction, duties, contribution, view.members, peers, me),
+            owners,
+            contribution.step if contribution else view.step,
         )
 
     def _early_gradient(self, steps_ahead: int = 0) -> Contribute | None:

@@ -173,14 +173,14 @@ class SumJob:
         return size_bytes
 
     def add(self, stripes: list[int]) -> None:
-        own = self.exchange.contribution
+        own, bits = self.exchange.contribution, VALUE_BITS[self.exchange.reduction]
         for stripe in stripes:
             start, stop, _, feeders, _ = self.exchange.duties[stripe]
             terms = [(memoryview(own.payload)[start:stop], own.weight)] if own else []
             for name in feeders:
                 place = self.places[stripe, name]
                 terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
-            _native.add_up(self.update[start:stop], terms, VALUE_BITS[self.exchange.reduction])
+            _native.add_up(self.update[start:stop], terms, bits, self.exchange.step)
 
     def hash(self, total: memoryview) -> None:
         """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
