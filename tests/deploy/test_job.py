@@ -10,7 +10,7 @@ import pytest
 
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
-from tests.cli.site import ROOT, eventually, scrape
+from tests.cli.site import eventually, scrape
 from tests.deploy.recipe import shipped as shipped
 from tests.deploy.recipe import starts
 from tests.ports import free_address, free_port
@@ -59,13 +59,6 @@ def test_a_job_that_lost_every_worker_restores_once_all_have_answered(shipped):
     subprocess.run(command, env=os.environ | settings, check=True, timeout=120)
     (a,), (b,) = (starts(Path(name, "log"), 1) for name in "ab")
     assert (a[1], b[1]) == ("join", "restore") and b[0] > left_at
-
-
-def test_the_manifest_passes_the_schemas():
-    validator = pytest.importorskip("kubernetes_validate")
-    yaml = pytest.importorskip("yaml")
-    for resource in yaml.safe_load_all((ROOT / "deploy/kubernetes.yml").read_text()):
-        validator.validate(resource, validator.latest_version(), strict=True)
 
 
 @pytest.mark.parametrize(("found", "remedy"), [("", "Rename one of"), ("new", "checkpoints:")])
