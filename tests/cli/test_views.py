@@ -21,6 +21,14 @@ def test_doctor_counts_the_budgets_of_every_member_that_a_join_would_find(site, 
     assert ("would stop training" in site.run("doctor", "a").stdout) == limited
 
 
+def test_doctor_measures_every_member_that_a_join_would_pull_from(site):
+    site.issue(*"abc")
+    site.start("a")
+    site.start("b", "c", via="a")
+    said = json.loads(site.run("doctor", "a", "--json").stdout)
+    assert sorted(each["name"] for each in said["neighbors"]) == [*"abc"]
+
+
 def test_a_watch_tries_the_members_that_cannot_be_dialled_last(monkeypatch):
     members = [MemberStatus(x, x, "eu", 0, False, False, undialable=x in "bc") for x in "abcd"]
     last = types.SimpleNamespace(name="a", group=types.SimpleNamespace(members=members))

@@ -58,7 +58,7 @@ def dns(monkeypatch):
 
 
 def doctor(group, *neighbors):  # noqa: F811
-    return measure(Credentials.load(group.keys["y"]), neighbors, 60, 1 << 30, 0)
+    return measure(Credentials.load(group.keys["y"]), neighbors, 60, 1 << 30, 0, discovery=False)
 
 
 @pytest.mark.parametrize("shards", [None, 8], ids=["in parts", "whole"])

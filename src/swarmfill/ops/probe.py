@@ -17,7 +17,7 @@ from swarmfill.ops.diagnosis import Measured, Neighbor, Room, Sample, Updates
 from swarmfill.ops.sampling import Sampling
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.puller import Drive
-from swarmfill.transfer.fetch.roster import Terms
+from swarmfill.transfer.fetch.roster import DISCOVERED_DONORS, Terms
 
 
 def measure(
@@ -30,7 +30,8 @@ def measure(
 ) -> Measured:
     """Each neighbor alone, which shows its link, then all at once, which shows what they share.
 
-    `port` is the one on which a worker here would listen.
+    With `discovery`, other members make up the number, as they would in a join. `port` is the one
+    on which a worker here would listen.
     """
     statuses, errors = asyncio.run(
         wire.ask_all(addresses, credentials, wire.AskStatus(), wire.Status)
@@ -38,9 +39,11 @@ def measure(
     if not statuses:
         raise errors[addresses[0]]
     failures = {address: str(error) for address, error in errors.items()}
+    statuses = {address: statuses[address] for address in addresses if address in statuses}
+    if discovery:
+        statuses |= _discover(credentials, list(statuses.values()))
     neighbors = []
-    for address in sorted(statuses, key=list(addresses).index):
-        status = statuses[address]
+    for address, status in statuses.items():
         try:
             if not status.group.member:
                 raise JoinRefused("it is not a member")
@@ -60,6 +63,15 @@ def measure(
     updates = min(seen, key=lambda each: (not each.update_bytes, each.sync_s))  # It waited least.
     room = _room(credentials, [statuses[each.address] for each in neighbors], discovery)
     return Measured(this_host(port), tuple(neighbors), together, failures, updates, room)
+
+
+def _discover(credentials: Credentials, listed: list[wire.Status]) -> dict[str, wire.Status]:
+    donors = {each.name for each in listed if each.group.member}
+    members = (member for each in listed for member in each.group.members)
+    others = [*dict.fromkeys(m.address for m in members if not (m.undialable or m.name in donors))]
+    chosen = others[: max(0, DISCOVERED_DONORS - len(donors))]
+    answers, _ = asyncio.run(wire.ask_all(chosen, credentials, wire.AskStatus(), wire.Status))
+    return {address: answers[address] for address in chosen if address in answers}
 
 
 def _room(credentials: Credentials, donors: list[wire.Status], discovery: bool) -> Room:
