@@ -25,6 +25,7 @@ from swarmfill.ops.wire import PATIENCE_S, Status
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 16
+_RETRY_S = 1.0
 
 
 class _Handler(WSGIRequestHandler):
@@ -88,9 +89,9 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
     def respond(environ: dict[str, Any], start: Any) -> Iterable[bytes]:
         if environ["PATH_INFO"] != "/ready":
             return list(scrape(environ, start))
-        is_ready = (seen := fetch()).group.run and seen.trainer
+        is_ready = (seen := fetch()).group.run and seen.donor.holds_state
         start("200 OK" if is_ready else "503 Service Unavailable", [("Content-Type", "text/plain")])
-        return [b"It holds a run's state.\n" if is_ready else b"It holds no state yet.\n"]
+        return [b"It holds a run's state.\n" if is_ready else b"It holds no state.\n"]
 
     class Scrape(Collector):
         def collect(self) -> Iterator[Metric]:
@@ -112,13 +113,16 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
 
 
 async def _open(address: str) -> _Server:
+    """The port may still be a former worker's, or the address may be yet to come up."""
+    has_warned = False
     while True:
         try:
             return await asyncio.to_thread(_Server, address)  # The address may be a name.
         except OSError as error:
-            if not shortage.is_shortage(error):
-                raise
-        await asyncio.sleep(shortage.RETRY_S)
+            if not (has_warned or shortage.is_shortage(error)):
+                has_warned = True
+                log.warning("No metrics are served until it can listen on %s: %s", address, error)
+        await asyncio.sleep(_RETRY_S)
 
 
 def _stop(server: BaseServer) -> None:

@@ -51,6 +51,8 @@ class DonorStatistics(msgspec.Struct, frozen=True):
     streams: int
     part_bytes: int = 0
     """The size of the largest part group. 0 if the state is pulled whole."""
+    holds_state: bool = False
+    """It has a whole and verified state, and is not in the middle of a pull or a repair."""
 
 
 @dataclass(eq=False)
@@ -117,6 +119,7 @@ class Donor:
             snapshots=self._server.snapshots,
             streams=sum(streams for streams, _ in counters),
             part_bytes=pool.made.part_bytes if (pool := self._server.orders.pool) else 0,
+            holds_state=self._membership.verified,
         )
 
     async def examine(self) -> tuple[int, bytes] | None:
