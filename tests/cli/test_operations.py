@@ -154,12 +154,13 @@ def test_recovery_waits_for_a_stop_and_brings_the_survivors_along(site):
 
 def test_a_run_is_recovered_from_a_revoked_majority_that_trains_on(site):
     site.issue("oslo/a", "lima/b", "lima/c")
+    Authority.create(Path("other"))
+    for name in "bc":  # They check revocations against the first, so they do not heed their own.
+        both = b"".join(Path(each, "run.pem").read_bytes() for each in ("other", "run"))
+        Path(name, "run.pem").write_bytes(both)
     site.start("a")
     site.start("b", "c", via="a")
     eventually(lambda: site.members("a", "voter") == [True] * 3)
-    Authority.create(Path("other"))
-    for name in "bc":  # They can no longer check a revocation, so they do not heed their own.
-        shutil.copy("other/run.pem", name)
     assert site.run("revoke", "lima/", "a", "--authority=run", "--yes").exit_code == 0
     eventually(lambda: site.run("status", "a").exit_code == 3)
     assert "starts from oslo/a" in site.run("recover", "a", "b", "--yes").stdout

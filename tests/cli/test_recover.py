@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import os
+import re
 import signal
+from pathlib import Path
 from types import SimpleNamespace
 
 import click
@@ -13,9 +15,11 @@ import pytest
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.node.status import GroupStatus, Traffic
 from swarmfill.group.paxos.recovery import Origin
+from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import survey, wire
 from tests.cli.site import eventually
+from tests.net.listening import showing
 
 
 def three_workers(site):
@@ -135,3 +139,21 @@ def test_the_command_tells_the_other_survivors_of_the_new_run(site, monkeypatch)
     assert (told, errors, move.former.hex()) == (["e"], {}, old)
     assert (move.address, move.run.hex()) == (site.addresses["d"], site.status("d")["group"]["run"])
     eventually(lambda: site.members("d") == ["d", "e"])
+
+
+@pytest.mark.parametrize("kind", ["expired", "expired and revoked", "of another run"])
+def test_a_member_that_answers_with_an_expired_certificate_is_not_missing(site, kind):
+    three_workers(site)
+    site.kill("a", "b")
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    if "revoked" in kind:
+        site.run("revoke", "/a", "c", "--authority=run", "--yes")
+    signer = Authority.load(Path("run")) if "expired" in kind else Authority.create(Path("other"))
+    signer.issue(Path("shown"), "a", days=-1)
+    with showing("shown", site.addresses["a"]):
+        refused, page = site.status("c")["refused"], site.run("status", "c").stdout
+        done = site.run("recover", "c", site.addresses["a"].replace("localhost", "127.0.0.1"), "-y")
+    assert [*refused] == ["a"] and "a: The certificate of" in page
+    assert re.search(r"no answer +b\s*\n", page)
+    assert done.exit_code == (kind == "expired"), done.output
+    assert ("has expired" in done.stderr and "Nothing was changed" in done.stderr) == done.exit_code

@@ -149,7 +149,7 @@ def test_only_the_run_or_a_workers_own_lab_can_revoke_it(run):
     for entry in (run.root.revoke("oslo/"), run.root.revoke("oslo/a"), run.oslo.revoke("a")):
         signatures.verify_revocation(run.root.run, entry.name, entry.signature, entry.signer)
     # This signs as lima with no regard for whose name it is.
-    lima_unchecked = Authority(run.root.run, run.root.run, run.lima.key)
+    lima_unchecked = Authority(run.root.run, run.root.run, run.lima.key, run.lima.folder)
     lima_pem, replace = run.lima.revoke("b").signer, msgspec.structs.replace
     for entry in [
         *(replace(lima_unchecked.revoke(n), signer=lima_pem) for n in ("oslo/a", "a", "lima/")),

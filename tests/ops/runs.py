@@ -7,7 +7,7 @@ from click.testing import CliRunner
 
 import swarmfill
 from swarmfill.cli import main as command
-from swarmfill.net import revocation
+from swarmfill.net import authority, revocation, signatures
 from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
@@ -37,9 +37,14 @@ class Run:
         self.ask(worker, wire.Share(b"", (self.authority.revoke(name),), spread=True), wire.Shared)
 
     def revoke_as_operator(self, name, *workers):
-        words = ["revoke", name, *(each.address for each in workers)]
+        words = ["revoke", *name.split(), *(each.address for each in workers)]
         words += [f"--authority={self.file.parent}/authority"]
         return CliRunner().invoke(command, [*words, f"--credentials={self.keys['operator']}"])
+
+    def renew(self, name):
+        folder, answer = self.keys[name], self.file.with_name("answer.pem")
+        answer.write_bytes(self.authority.sign(authority.request(folder, name), name))
+        authority.install(folder, signatures.read_chain(answer))
 
     def revoked_at(self, worker):
         return self.ask(worker, wire.AskStatus(), wire.Status).revoked

@@ -16,8 +16,7 @@ import uvloop
 
 import swarmfill
 from swarmfill import checkpoint
-from swarmfill.group.node.status import GroupStatus, Traffic
-from swarmfill.net import authority, revocation, signatures
+from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
@@ -55,7 +54,7 @@ def test_a_revoked_member_raises_in_commit(run):
 
 @pytest.mark.parametrize(
     ("name", "missed"),
-    [("oslo", "oslo/"), ("a1", "oslo/a1"), ("/oslo", ""), ("away", ""), ("os", ""), ("b", "")],
+    [("oslo", "oslo/"), ("a1", "oslo/a1"), ("oslo --absent", ""), ("os", "anybody"), ("b", "")],
 )
 def test_a_bare_name_does_not_pass_for_a_labs_or_its_workers(run, tmp_path, name, missed):
     for each in "oslo/a1", "oslo/b":
@@ -69,12 +68,12 @@ def test_a_bare_name_does_not_pass_for_a_labs_or_its_workers(run, tmp_path, name
         result = run.revoke_as_operator(name, a)
         assert result.exit_code == bool(missed), result.output
         assert (f"does not shut out {missed}" in result.stderr) == bool(missed)
-        assert run.revoked_at(a) == (name.lstrip("/"),)
+        assert run.revoked_at(a) == (name.split()[0],)
 
 
 def test_a_bare_name_is_compared_with_the_standbys_that_other_members_feed(run, monkeypatch):
     async def spread(*_):
-        return revoking.Outcome(confirmed={"a", "oslo/s1"})
+        return revoking.Outcome(known={"a", "oslo/s1"})
 
     monkeypatch.setattr(revoking, "spread", spread)
     with run.found("a") as a:
@@ -116,12 +115,10 @@ def test_a_refusal_that_the_run_has_not_signed_ends_nobody(run, tmp_path, monkey
             listener.start()
             revoker = trust.Revoker(ours, tuple)
             assert not await revoker.compare(f"127.0.0.1:{listener.port}")
-            assert ours.revocations.alleged
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(revoker.run([]), 0.5)
 
     uvloop.run(main())
-    assert not ours.revocations.alleged
     assert not ours.revocations.entries
 
 
@@ -145,34 +142,18 @@ def test_an_exchange_leaves_every_survivor_with_every_revocation(run):
         assert run.revoked_at(a) == run.revoked_at(b) == ("x", "y", "z")
 
 
-def test_an_expired_worker_trains_on_until_it_is_cut_off(run, monkeypatch):
-    monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.001)
-    credentials = Credentials.load(run.keys["a"])
-
-    def watch(group):
-        ending = trust.end_with_certificate(credentials, lambda: group)
-        asyncio.run(asyncio.wait_for(ending, 1.0))
-
-    training = GroupStatus("a", Traffic(), member=True)
-    dropped = msgspec.structs.replace(training, member=False)
-    with pytest.raises(TimeoutError):
-        watch(dropped)
-    monkeypatch.setattr(time, "time", lambda: credentials.identity.expires_at_s + 1)
-    for group in (training, msgspec.structs.replace(training, stalled="x", stall_cause="waiting")):
-        with pytest.raises(TimeoutError):
-            watch(group)
-    with pytest.raises(swarmfill.CredentialsError, match="a expired on"):
-        watch(dropped)
-
-
-def test_an_expired_member_that_loses_its_majority_raises(run):
-    run.keys["brief"] = run.keys["a"].with_name("brief")
+def test_an_expired_member_that_loses_its_majority_keeps_its_state_until_it_is_renewed(run):
+    run.keys["brief"] = folder = run.keys["a"].with_name("brief")
     with run.found("a") as a:
-        run.authority.issue(run.keys["brief"], "brief", days=10 / 86400)
+        run.authority.issue(folder, "brief", days=15 / 86400)
+        expires_at_s = Credentials.load(folder).identity.expires_at_s
         with swarmfill.join({}, id, run.config("brief", a)) as brief:
             a._engine.sidecar._process.result().kill()
-            with pytest.raises(swarmfill.CredentialsError, match="brief expired on"):
-                train(brief)
+            time.sleep(expires_at_s + 15 - time.time())
+            run.renew("brief")
+            timer = Credentials.load(run.keys["timer"])
+            wait_until(lambda: asyncio.run(trust.exchange([brief.address], timer)))
+            assert checkpoint.pull(run.config("timer", brief), run.file)[0].step == brief.step
 
 
 def test_a_run_that_has_expired_is_saved_once_its_certificate_is_renewed(run):
@@ -183,9 +164,7 @@ def test_a_run_that_has_expired_is_saved_once_its_certificate_is_renewed(run):
         wait_until(lambda: time.time() > expires_at_s + 1)
         with pytest.raises(swarmfill.CredentialsError):
             checkpoint.pull(run.config("timer", brief), run.file)
-        answer = run.file.with_name("answer.pem")
-        answer.write_bytes(run.authority.sign(authority.request(folder, "brief"), "brief"))
-        authority.install(folder, signatures.read_chain(answer))
+        run.renew("brief")
         timer = Credentials.load(run.keys["timer"])
         wait_until(lambda: asyncio.run(trust.exchange([brief.address], timer)))
         assert brief.commit(np.ones(4)).used
@@ -379,7 +358,7 @@ def test_a_lone_older_file_lacks_a_revocation_only_until_anybody_brings_it(run, 
 
 @pytest.mark.parametrize(("days", "closed"), [(1, False), (8, True), (400, False)])
 def test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago(run, monkeypatch, days, closed):
-    monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.001)
+    monkeypatch.setattr(trust, "_EXPIRY_LOOK_S", 0.001)
     run.authority.issue(folder := run.keys["a"].with_name("brief"), "brief", days=0.01)
     ours, then_s = Credentials.load(run.keys["a"]), time.time() + days * 86400
 
@@ -388,9 +367,9 @@ def test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago(run, monkeypatch
             listener.handle(Service.STATUS, lambda _: asyncio.sleep(60))
             listener.start()
             link = await connect(f"127.0.0.1:{listener.port}", Service.STATUS, ours)
-            looks, group = [], GroupStatus("a", Traffic(), member=True)
+            looks = []
             monkeypatch.setattr(time, "time", lambda: looks.append(None) or then_s)
-            watching = asyncio.create_task(trust.end_with_certificate(ours, lambda: group))
+            watching = asyncio.create_task(trust.watch_expiry(ours))
             while len(looks) < 10:
                 await asyncio.sleep(0.001)
             watching.cancel()
@@ -420,21 +399,15 @@ def test_the_event_loop_never_reads_the_credentials_folder(run, monkeypatch):
     monkeypatch.setattr(credentials.revocations, "reread", look)
 
     async def main():
-        watching = asyncio.create_task(trust.end_with_certificate(credentials, tuple))
-        while len(threads) < 2:
-            await asyncio.sleep(0.05)
-        credentials.check("b")
-        watching.cancel()
+        with contextlib.closing(Listener("127.0.0.1:0", credentials)) as listener:
+            listener.handle(Service.STATUS, lambda _: asyncio.sleep(60))
+            listener.start()
+            while len(threads) < 2:
+                await asyncio.sleep(0.05)
+            (await connect(f"127.0.0.1:{listener.port}", Service.STATUS, credentials)).close()
 
     asyncio.run(main())
     assert threading.current_thread() not in threads
-
-
-def test_an_expired_standby_is_not_cut_off_while_it_follows():
-    following = GroupStatus("a", Traffic(links=1), run="ab")
-    assert not trust._cut_off(following)
-    assert trust._cut_off(msgspec.structs.replace(following, stall_cause="majority"))
-    assert trust._cut_off(msgspec.structs.replace(following, traffic=Traffic()))
 
 
 @pytest.mark.parametrize("mode", [0o604, 0o660])

@@ -9,14 +9,12 @@ import click
 
 from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
-from swarmfill.errors import SwarmfillError
 from swarmfill.group.events import Stage
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import OtherRelease
 from swarmfill.ops import wire
 from swarmfill.ops.handover import notes_of
-from swarmfill.ops.survey import choose_origin, require_stopped, reserve, survey
+from swarmfill.ops.survey import choose_origin, reserve, survey_stopped
 from swarmfill.ops.trust import exchange
 
 
@@ -38,8 +36,7 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     """
     credentials = Credentials.load(config.credentials)
     asyncio.run(exchange(config.neighbors, credentials))
-    errors: dict[str, SwarmfillError] = {}
-    found = asyncio.run(survey(config.neighbors, credentials, errors))
+    found = asyncio.run(survey_stopped(config.neighbors, credentials))
     origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))
     address = _address_of(origin.name, survivors)
     best = survivors[address].group
@@ -47,7 +44,6 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     missing = [member.name for member in best.members if member.name not in names]
     stage = max(each.group.handover for each in survivors.values())
     require_no_handover(Stage.ENDED if notes_of(config, best.run) else stage, ends_handover)
-    _require_one_release([x.address for x in best.members if x.name in missing], errors)
     click.echo(f"Stopped: {best.stalled}")
     click.echo(f"Survivors: {', '.join(names)}")
     click.echo(f"Missing: {', '.join(missing) or 'nobody'}")
@@ -57,7 +53,7 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     if not yes:
         click.confirm(f"Start a new run from {best.name} at step {best.step}?", abort=True)
         # The answer may have taken minutes, in which even the missing may have come back.
-        require_stopped(asyncio.run(survey([*survivors, *config.neighbors], credentials)))
+        asyncio.run(survey_stopped([*survivors, *config.neighbors], credentials))
     others = {status.name: at for at, status in found.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]
@@ -76,17 +72,6 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
         click.echo(
             f"{name} is in the old run until {now.name} can move it: {untold[name]}", err=True
         )
-
-
-def _require_one_release(missing: list[str], errors: Mapping[str, SwarmfillError]) -> None:
-    """Survivors that were cut off know of no handover, and cannot ask the run that followed it."""
-    for address in missing:
-        if isinstance(errors.get(address), OtherRelease):
-            raise SwarmfillError(
-                f"The missing member at {address} now runs another release, so the run may have "
-                "gone on there. If so, restart the survivors under that release. If not, stop "
-                "that worker and try again. Nothing was changed."
-            )
 
 
 def _address_of(name: str, found: Mapping[str, wire.Status]) -> str:

@@ -14,7 +14,7 @@ from swarmfill.errors import CredentialsError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
-from swarmfill.net.signatures import read_chain
+from swarmfill.net.signatures import Subject, read_chain
 from swarmfill.ops import revoking
 
 
@@ -29,11 +29,13 @@ from swarmfill.ops import revoking
     help="The folder of the run's authority, or of the worker's own lab.",
 )
 @click.option("-y", "--yes", is_flag=True, help="Do not ask, even if this stops the run.")
-def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
+@click.option("--absent", is_flag=True, help="NAME is right, even if no such worker is known.")
+def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> None:
     """Shut the worker NAME, or the whole lab NAME/, out of the run for good.
 
     The members pass it to each other, and close that name's connections. The exit status is 0 only
-    once every member has confirmed it. If no worker can be reached, nothing is revoked.
+    once every member, standby and holder has confirmed it, and if the run or the authority knows
+    of such a name. If no worker can be reached, nothing is revoked.
     """
     signer, credentials = Authority.load(folder), Credentials.load(config.credentials)
     if read_chain(credentials.run_path)[0] != signer.run:
@@ -59,12 +61,13 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
     except OSError as error:  # As on a mounted secret. The run must shut the name out all the same.
         unsaved = f"Cannot write {signed.path}: {error.strerror}."
     outcome = asyncio.run(revoking.spread(signed, seen, credentials))
-    # It is revoked all the same, since a worker of no lab may have that name and be away.
-    missed = [] if "/" in name else revoking.lookalikes(name, entry.name, seen, outcome)
-    missed = [each for each in missed if not signed.covers(each)]
+    known = {*outcome.known, *(str(Subject.of(each.subject)) for each in signer.signed())}
+    known.update(each.name for status in seen.values() for each in status.group.departures)
+    # It is revoked all the same, since a worker that another authority signed may be away.
+    unknown = not (absent or revoking.matches(entry.name, known))
     # So that `pull` and `recover` carry it into a new run.
     credentials.revocations.adopt(signed.entries)
-    verb = "Revoked" if outcome.enforced else "Not every member enforces the revocation of"
+    verb = "Revoked" if outcome.enforced else "Not every worker enforces the revocation of"
     click.echo(f"{verb} {entry.name}. Workers that have confirmed it: {len(outcome.confirmed)}.")
     click.echo(f"Members shut out: {', '.join(outcome.shut_out) or 'none'}.")
     for silent, address in outcome.unconfirmed.items():
@@ -84,12 +87,13 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
-    if missed:
+    if unknown:
+        missed = [each for each in revoking.lookalikes(name, known) if not signed.covers(each)]
         click.echo(
-            f"Error: No worker in the run is named {entry.name}, and this does not shut out "
-            f"{' or '.join(missed)}. Run it again with the whole name. If you do mean a worker "
-            f"that is away, write /{name}.",
+            f"Error: Neither the run nor this authority knows of {entry.name}, and this does not "
+            f"shut out {' or '.join(missed) or 'anybody whom they know'}. Run it again with the "
+            "right name. If you do mean a worker that is away, add --absent.",
             err=True,
         )
-    if unsaved or missed or not outcome.enforced:
+    if unsaved or unknown or not outcome.enforced:
         sys.exit(1)

@@ -42,17 +42,17 @@ def status(config: Config, watch: bool, as_json: bool) -> None:
         console.width = _PIPED_WIDTH
     show = echo_json if as_json else lambda seen: console.print(_render(seen))
     if not watch:
-        show(overview(answer, asyncio.run(gather(answer, credentials))))
+        show(overview(answer, *asyncio.run(gather(answer, credentials))))
         raise SystemExit(3 if answer.group.stalled or not answer.group.run else 0)
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as stack:
         if console.is_terminal and not as_json:
             live = stack.enter_context(Live(console=console, auto_refresh=False))
             show = lambda seen: live.update(_render(seen), refresh=True)  # noqa: E731
-        reports, gathered_at = {}, -math.inf
+        gathered_at = -math.inf
         for seen in _watch(answer, config, credentials):
             if isinstance(seen, Status) and time.monotonic() - gathered_at >= _GATHER_S:
-                reports, gathered_at = asyncio.run(gather(seen, credentials)), time.monotonic()
-            show(overview(seen, reports) if isinstance(seen, Status) else seen)
+                gathered, gathered_at = asyncio.run(gather(seen, credentials)), time.monotonic()
+            show(overview(seen, *gathered) if isinstance(seen, Status) else seen)
 
 
 class Unreachable(msgspec.Struct, tag=True):

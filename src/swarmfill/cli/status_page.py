@@ -41,6 +41,7 @@ def _facts(seen: Overview) -> Table:
     joining = [name + ages.get(name, "") for name in seen.joining]
     reports = list(filter(None, seen.workers.values()))
     ends = [(seen.expires_at_s, seen.name), *((x.expires_at_s, x.name) for x in reports)]
+    silent = [name for name, each in seen.workers.items() if not (each or name in seen.refused)]
     first_end_s, first_to_end = min(ends)
     for label, text, style in [
         ("asked", seen.name + ("" if group.member else " (not a member)"), ""),
@@ -54,7 +55,8 @@ def _facts(seen: Overview) -> Table:
         ("lagging", ", ".join(lagging) or "nobody", "yellow" if lagging else ""),
         ("slow link", ", ".join(slow), "yellow"),
         ("held back", ", ".join(each.name for each in reports if each.held_back), "yellow"),
-        ("no answer", ", ".join(n for n, each in seen.workers.items() if not each), "yellow"),
+        ("no answer", ", ".join(silent), "yellow"),
+        *(("refused", f"{name}: {why}", "bold red") for name, why in seen.refused.items()),
         ("joining", ", ".join(joining) or "nobody", ""),
         ("standing by", ", ".join(seen.standbys), ""),
         ("stable", ", ".join(each.name for each in group.members if each.stable), ""),

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import logging
 import os
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -24,14 +26,21 @@ from swarmfill.net.credentials import (
 from swarmfill.net.revocation import Revocation
 from swarmfill.net.signatures import ALGORITHM, Subject, read_chain, signed_by, statement
 
+log = logging.getLogger(__name__)
+
 RUN_KEY_FILE = "run.key"
 LAB_FILE = "lab.pem"
 LAB_KEY_FILE = "lab.key"
 REQUEST_FILE = "request.pem"
+SIGNED_FOLDER = "signed"
 
 RUN_DAYS = 3650
 SIGNED_DAYS = 365
 _CLOCK_SKEW = timedelta(days=1)
+_ONE_KEY = (
+    "Whoever has that key could use the new name too, even after a revocation. "
+    "Make the request in a new folder."
+)
 _PEM = serialization.Encoding.PEM
 
 
@@ -42,6 +51,7 @@ class Authority:
     run: x509.Certificate
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    folder: Path
 
     @property
     def lab(self) -> str:
@@ -57,7 +67,7 @@ class Authority:
         until = datetime.now(UTC) + timedelta(days=days)
         run = _draft(name, name, key.public_key(), key, until, depth=1).sign(key, hashes.SHA256())
         files.write(folder / RUN_FILE, run.public_bytes(_PEM))
-        return cls(run, run, key)
+        return cls(run, run, key, folder)
 
     @classmethod
     def load(cls, folder: Path) -> Authority:
@@ -71,6 +81,7 @@ class Authority:
             read_chain(folder / RUN_FILE)[0],
             read_chain(folder / own)[0],
             _read_key(folder / key_file),
+            folder,
         )
         if authority.certificate.public_key() != authority.key.public_key():
             raise CredentialsError(f"{folder / key_file} is not the key of {own} beside it.")
@@ -97,8 +108,19 @@ class Authority:
         subject, asked = self.adopt(Subject.parse(name)), self.adopt(Subject.of(request.subject))
         if subject != asked:
             raise CredentialsError(f"{request_path} asks for {asked}, not {subject}.")
+        for earlier in self.signed():
+            if earlier.public_key() == key and (other := Subject.of(earlier.subject)) != subject:
+                raise CredentialsError(f"{request_path} has the key of {other}. {_ONE_KEY}")
         self.check_unexpired()
         return _bundle(self._certify(subject, key, days))
+
+    def signed(self) -> list[x509.Certificate]:
+        """The certificates that it has signed, as far as its folder has a record of them."""
+        found = []
+        for path in (self.folder / SIGNED_FOLDER).glob("*.pem"):
+            with contextlib.suppress(CredentialsError, OSError):
+                found.append(read_chain(path)[0])
+        return found
 
     def revoke(self, name: str) -> Revocation:
         subject = str(self.adopt(Subject.parse(name)))
@@ -131,16 +153,27 @@ class Authority:
             only_its_own = x509.NameConstraints([x509.DirectoryName(name)], None)
             draft = draft.add_extension(only_its_own, critical=True)
         signers = [self.certificate, self.run] if self.lab else [self.run]
-        return [draft.sign(self.key, hashes.SHA256()), *signers]
+        self._record(certificate := draft.sign(self.key, hashes.SHA256()))
+        return [certificate, *signers]
+
+    def _record(self, certificate: x509.Certificate) -> None:
+        path = self.folder / SIGNED_FOLDER / f"{certificate.serial_number:x}.pem"
+        try:
+            path.parent.mkdir(exist_ok=True)
+            files.write(path, _bundle([certificate]))
+        except OSError as error:  # As on a mounted secret, which must still be able to sign.
+            log.warning("Cannot record this certificate in %s: %s.", path.parent, error.strerror)
 
 
 def request(folder: Path, name: str) -> Path:
     """Writes a request to be signed elsewhere. It makes a key only if the folder has none."""
     subject = Subject.parse(name)
-    key_path = folder / _file_names(subject)[1]
+    certificate_path, key_path = (folder / each for each in _file_names(subject))
     if not key_path.exists():
         _claim(folder)
         _new_key(key_path)
+    elif (owner := _owner(certificate_path)) and str(subject) not in (str(owner), owner.worker):
+        raise CredentialsError(f"{key_path} is the key of {owner}. {_ONE_KEY}")
     draft = x509.CertificateSigningRequestBuilder().subject_name(subject.x509_name())
     signed = draft.sign(_read_key(key_path), hashes.SHA256())
     files.write(folder / REQUEST_FILE, signed.public_bytes(_PEM))
@@ -158,6 +191,11 @@ def install(folder: Path, chain: list[x509.Certificate]) -> Subject:
         raise CredentialsError(f"The certificate of {subject} is not for a key in {folder}.")
     if (folder / RUN_FILE).exists() and read_chain(folder / RUN_FILE)[0] != run:
         raise CredentialsError(f"The certificate is of another run than {folder / RUN_FILE}.")
+    if certificate_path.exists() and (until := own[0].not_valid_after_utc) < datetime.now(UTC):
+        raise CredentialsError(
+            f"This certificate of {subject} expired on {until:%Y-%m-%d}, so the one in {folder} "
+            "stays. Have a new one signed."
+        )
     files.write(folder / RUN_FILE, _bundle([run]))
     files.write(certificate_path, _bundle(own))
     return subject
@@ -197,6 +235,13 @@ def _bundle(chain: list[x509.Certificate]) -> bytes:
 
 def _file_names(subject: Subject) -> tuple[str, str]:
     return (CERTIFICATE_FILE, KEY_FILE) if subject.worker else (LAB_FILE, LAB_KEY_FILE)
+
+
+def _owner(certificate_path: Path) -> Subject | None:
+    """None if the certificate is missing or damaged, which a renewal must be able to mend."""
+    with contextlib.suppress(CredentialsError):
+        return Subject.of(read_chain(certificate_path)[0].subject)
+    return None
 
 
 def _claim(folder: Path) -> None:

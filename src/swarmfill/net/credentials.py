@@ -5,7 +5,6 @@ This is on the critical path of a join, so it uses only the standard library's `
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
 import functools
 import logging
@@ -29,8 +28,7 @@ RUN_FILE = "run.pem"
 CERTIFICATE_FILE = "worker.pem"
 KEY_FILE = "worker.key"
 
-_NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
-_LOOK_EVERY_S = 0.5
+NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
 
 
 @dataclass(frozen=True)
@@ -59,8 +57,11 @@ class Credentials:
         self.key_path = folder / KEY_FILE
         self._check_files()
         self._installed = self._refused = self.certificate_path.read_bytes()
-        self._watched = False
-        self.revocations = Revocations(self.run_path)
+        self.run_pem = self.run_path.read_bytes()
+        """The authority that is trusted for life, whatever is later put in the folder."""
+        self.watchers = 0
+        """The listeners that read the folder for everybody, off their event loops."""
+        self.revocations = Revocations(self.run_path, self.run_pem)
 
     @functools.cached_property
     def client_context(self) -> ssl.SSLContext:
@@ -117,6 +118,8 @@ class Credentials:
             new = Credentials.load(self.folder)
             if new.name != self.name:
                 raise CredentialsError(f"It names {new.name}, and not {self.name}.")
+            if new._authorities() != self._authorities():
+                raise CredentialsError(f"The {RUN_FILE} beside it is of another run.")
         except CredentialsError as error:
             if installed != self._refused:  # It is tried again, since its key may be on its way.
                 log.warning("The new certificate in %s is not used. %s", self.folder, error)
@@ -127,16 +130,10 @@ class Credentials:
         self.identity = new.identity
         log.info("%s has a new certificate, until %s.", self.name, new.identity.not_after)
 
-    async def keep_current(self) -> None:
-        """Takes up renewals and saved revocations, off the event loop: a file system may stall."""
-        self._watched = True
-        try:
-            while True:
-                await asyncio.sleep(_LOOK_EVERY_S)
-                await asyncio.to_thread(self._reread)
-                await asyncio.to_thread(self.renew)
-        finally:
-            self._watched = False
+    def refresh(self) -> None:
+        """Takes up what has been put in the folder: a renewal, or revocations."""
+        self._reread()
+        self.renew()
 
     def identify(self, connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
         """Who is at the other end of a finished handshake. Refuses the revoked."""
@@ -145,7 +142,7 @@ class Credentials:
         return identity
 
     def check(self, name: str) -> None:
-        if not self._watched:
+        if not self.watchers:
             self._reread()
         if entry := self.revocations.find(name):
             raise Revoked(name, entry)
@@ -164,16 +161,23 @@ class Credentials:
                 )
         require_private(self.key_path)
 
+    def _authorities(self) -> set[bytes]:
+        return {*self._trusting(ssl.PROTOCOL_TLS_CLIENT).get_ca_certs(binary_form=True)}
+
+    def _trusting(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        try:  # Only a byte order mark or a comment can be other than ASCII.
+            context.load_verify_locations(cadata=self.run_pem.decode("ascii", "ignore"))
+        except (ssl.SSLError, ValueError):
+            raise CredentialsError(f"{self.run_path} is not a PEM certificate.") from None
+        return context
+
     def _context(self, protocol: int) -> ssl.SSLContext:
         shortage.require_addresses(_CONTEXT_BYTES)
-        context = ssl.SSLContext(protocol)
+        context = self._trusting(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # Workers move between hosts. The certificate names them.
         context.verify_mode = ssl.CERT_REQUIRED
-        try:
-            context.load_verify_locations(self.run_path)
-        except ssl.SSLError:
-            raise CredentialsError(f"{self.run_path} is not a PEM certificate.") from None
         try:
             context.load_cert_chain(self.certificate_path, self.key_path, password=lambda: b"")
         except ssl.SSLError as error:
@@ -200,7 +204,7 @@ class Credentials:
         except ssl.SSLCertVerificationError as error:
             problem = {
                 EXPIRED: "has expired. Have a new one signed",
-                _NOT_YET_VALID: "is not valid yet. Check this machine's clock",
+                NOT_YET_VALID: "is not valid yet. Check this machine's clock",
             }.get(
                 error.verify_code,
                 f"does not belong to the run in {RUN_FILE} beside it ({error.verify_message}). "

@@ -15,7 +15,14 @@ from swarmfill.errors import AddressUnavailable, ConfigError, CredentialsError, 
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, tcp, tuning
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import HANDSHAKE_S, PREAMBLE_BYTES, Link, Service, report_failure
+from swarmfill.net.link import (
+    HANDSHAKE_S,
+    PREAMBLE_BYTES,
+    Link,
+    Service,
+    report_failure,
+    take_revocations,
+)
 
 log = logging.getLogger(__name__)
 
@@ -27,6 +34,7 @@ _TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 32
 """The most in one turn of the loop, which a step's messages wait for. A handshake takes
 milliseconds, and handing a stream to its thread takes a tenth of one."""
 _REFUSAL_S = 2.0
+_REFRESH_S = 0.5
 _PASSING = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, socket.EAI_AGAIN)
 _OTHER_VERSION = bytes.fromhex("15 0303 0002 02 46")
 """TLS's fatal alert `protocol_version` (RFC 8446, section 6), which any dialer can read."""
@@ -96,7 +104,10 @@ async def _authenticate(link: Link) -> None:
 
 
 class Listener:
-    """Hands each connection to the service that its preamble names."""
+    """Hands each connection to the service that its preamble names.
+
+    For as long as it listens, it keeps its credentials current.
+    """
 
     def __init__(self, address: str | socket.socket, credentials: Credentials) -> None:
         self._socket = bind(address) if isinstance(address, str) else address
@@ -126,6 +137,8 @@ class Listener:
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
+        self._tasks.add(task := self._loop.create_task(self._keep_current()))
+        task.add_done_callback(self._forget)
         self._resume()
 
     def close(self) -> None:
@@ -134,6 +147,22 @@ class Listener:
         self._socket.close()
         for task in self._tasks:
             task.cancel()
+
+    async def _keep_current(self) -> None:
+        """The folder is read and written off the event loop, since a file system may stall."""
+        credentials = self._credentials
+        credentials.watchers += 1
+        try:
+            while True:
+                try:
+                    await asyncio.to_thread(credentials.refresh)
+                    await take_revocations(credentials)
+                    await asyncio.to_thread(credentials.revocations.save_learned)
+                except (OSError, MemoryError, RuntimeError) as error:  # The last is for a thread.
+                    log.debug("The credentials will be read again: %r", error)
+                await asyncio.sleep(_REFRESH_S)
+        finally:
+            credentials.watchers -= 1
 
     def _resume(self) -> None:
         if self._loop and self._socket.fileno() >= 0:
@@ -198,7 +227,7 @@ class Listener:
                 if raw_handler := self._raw_handlers.get(service):
                     raw_handler(sock)
                     return
-                link = Link(self._credentials)  # uvloop returns its TLS layer, not this.
+                link = Link(self._credentials, service)  # uvloop returns its TLS layer, not this.
                 self._greeted[sock] = service
                 try:
                     await asyncio.get_running_loop().connect_accepted_socket(

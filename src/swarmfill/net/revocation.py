@@ -9,7 +9,8 @@ from __future__ import annotations
 import contextlib
 import hashlib
 import logging
-from collections import deque
+import threading
+from collections import Counter
 from collections.abc import Callable, Container, Iterable, Sequence
 from pathlib import Path
 
@@ -17,7 +18,7 @@ import msgspec
 
 from swarmfill import shortage
 from swarmfill.errors import CredentialsError
-from swarmfill.net import files
+from swarmfill.net import files, frames
 
 log = logging.getLogger(__name__)
 
@@ -64,18 +65,44 @@ def _covering(revoked: Container[str], name: str) -> str | None:
 def read(path: Path) -> list[Revocation]:
     try:
         return msgspec.json.decode(path.read_bytes(), type=list[Revocation])
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise CredentialsError(f"{path} is not a list of revocations: {error}.") from None
+
+
+_BySigner = dict[str, list[tuple[str, bytes]]]
+_BY_SIGNER = msgspec.msgpack.Decoder(_BySigner)
+
+
+def pack(entries: Iterable[Revocation]) -> bytes:
+    """For a link. A lab's certificate is most of an entry, so it is sent only once."""
+    by_signer: _BySigner = {}
+    for entry in entries:
+        by_signer.setdefault(entry.signer, []).append((entry.name, entry.signature))
+    return msgspec.msgpack.encode(by_signer)
+
+
+def unpack(packed: bytes) -> list[Revocation]:
+    """Raises `ProtocolError`."""
+    by_signer = frames.decode(_BY_SIGNER, packed)
+    return [Revocation(*each, signer) for signer, own in by_signer.items() for each in own]
+
+
+def _require_few(entries: Iterable[Revocation]) -> None:
+    """The labs' entries are counted apart, or a lab could fill the list to escape its own."""
+    if any(count > MAX_ENTRIES for count in Counter(bool(x.signer) for x in entries).values()):
+        raise CredentialsError(
+            f"A run holds at most {MAX_ENTRIES:,} revocations by its authority and as many by labs."
+        )
 
 
 class Revocations:
     """The list beside a run's certificate, less what an earlier run has left in it."""
 
-    def __init__(self, run_path: Path) -> None:
-        self._run_path, self.path = run_path, run_path.with_name(REVOKED_FILE)
+    def __init__(self, run_path: Path, run_pem: bytes | None = None) -> None:
+        """With `run_pem`, entries are judged by that authority, whatever becomes of its file."""
+        self._run, self.path = (run_path, run_pem), run_path.with_name(REVOKED_FILE)
         self._entries: dict[str, Revocation] = {}
-        self.alleged: deque[Revocation] = deque(maxlen=16)
-        """Unverified: what peers have shown as their reason for refusing this worker."""
+        self._learning, self._saving, self._is_unsaved = threading.Lock(), threading.Lock(), False
         self.on_added: Callable[[Revocation], object] = bool
         """From any thread."""
         self._read_at_ns = 0
@@ -101,6 +128,14 @@ class Revocations:
         return [entry for _, entry in sorted(self._entries.items())]
 
     @property
+    def count(self) -> int:
+        return len(self._entries)
+
+    def since(self, count: int) -> list[Revocation]:
+        """Those that have come since there were so many."""
+        return [*self._entries.values()][count:]
+
+    @property
     def digest(self) -> bytes:
         return hashlib.sha256("\n".join(sorted(self._entries)).encode()).digest()[:16]
 
@@ -116,8 +151,7 @@ class Revocations:
 
     def add(self, verified: Iterable[Revocation]) -> None:
         news = {entry.name: entry for entry in self.unknown(verified)}
-        if len(news) + len(self._entries) > MAX_ENTRIES:
-            raise CredentialsError(f"A run holds at most {MAX_ENTRIES:,} revocations.")
+        _require_few([*self._entries.values(), *news.values()])
         self._entries.update(news)
         for entry in news.values():
             self.on_added(entry)
@@ -128,7 +162,7 @@ class Revocations:
             return []
         from swarmfill.net import signatures  # Slow to import, and most workers never need it.
 
-        run, found = signatures.read_chain(self._run_path)[0], []
+        run, found = signatures.read_chain(*self._run)[0], []
         for entry in entries:
             try:
                 signatures.verify_revocation(run, entry.name, entry.signature, entry.signer)
@@ -137,11 +171,25 @@ class Revocations:
                 log.info("%s", error)
         return found
 
+    def learn(self, entries: Iterable[Revocation]) -> list[Revocation]:
+        """Takes and returns the new entries that this run has signed. Others' are passed over."""
+        with self._learning:  # Several links may bring the same ones at once.
+            _require_few(unknown := self.unknown(entries))
+            if news := self.signed(unknown):
+                self.add(news)
+                self._is_unsaved = True
+            return news
+
+    def save_learned(self) -> None:
+        with self._saving:  # A caller may end its process next, so it waits for another's save.
+            with self._learning:
+                is_due, self._is_unsaved = self._is_unsaved, False
+            if is_due:
+                self.try_to_save()
+
     def adopt(self, entries: Iterable[Revocation]) -> None:
-        """Takes and saves the entries that this run has signed. The rest may be another run's."""
-        if signed := self.signed(self.unknown(entries)):
-            self.add(signed)
-            self.try_to_save()
+        self.learn(entries)
+        self.save_learned()
 
     def try_to_save(self) -> None:
         try:

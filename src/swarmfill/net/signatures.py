@@ -70,9 +70,10 @@ def verify_revocation(run: x509.Certificate, name: str, signature: bytes, lab_pe
         ) from None
 
 
-def read_chain(path: Path) -> list[x509.Certificate]:
+def read_chain(path: Path, pem: bytes | None = None) -> list[x509.Certificate]:
+    """`pem` is what the file held when it was read earlier."""
     try:
-        return x509.load_pem_x509_certificates(path.read_bytes())
+        return x509.load_pem_x509_certificates(pem or path.read_bytes())
     except ValueError:
         raise CredentialsError(f"{path} is not a PEM certificate.") from None
     except FileNotFoundError:

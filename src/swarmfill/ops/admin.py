@@ -25,10 +25,10 @@ from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.ops import wire
+from swarmfill.ops import twins, wire
 from swarmfill.ops.handover import require_room
 from swarmfill.ops.report import Join, Meters, Report
-from swarmfill.ops.trust import Revoker, announce_expiry
+from swarmfill.ops.trust import Revoker, watch_expiry
 from swarmfill.transfer.serve.donor import Donor
 
 log = logging.getLogger(__name__)
@@ -92,7 +92,8 @@ class Admin:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._revoker.run(self._config.neighbors))
-            tasks.create_task(announce_expiry(self._credentials))
+            tasks.create_task(watch_expiry(self._credentials))
+            tasks.create_task(twins.watch(self._credentials, self.status, self._config.neighbors))
             tasks.create_task(self._deposit_reports())
             if address := self._config.metrics_address:
                 tasks.create_task(self._serve_metrics(address))
@@ -163,7 +164,7 @@ class Admin:
 
         try:
             await metrics.serve(address, self.status)
-        except (OSError, ValueError) as error:
+        except ValueError as error:
             log.error("Training goes on without metrics. Cannot listen on %s: %s", address, error)
 
     async def _serve(self, link: Link) -> None:

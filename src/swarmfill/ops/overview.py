@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from swarmfill.errors import CredentialsError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops.report import Join, Report, lab_of
 from swarmfill.ops.wire import AskReports, AskStatus, Reports, Status, ask_all, ask_first
@@ -37,6 +38,8 @@ class Overview(Status, frozen=True, kw_only=True, tag="Status"):
     """The members and standbys. None for one that did not answer."""
     joins: dict[str, Join]
     """The latest first."""
+    refused: dict[str, str]
+    """Why each was not asked that answered with a certificate which is not accepted."""
 
 
 async def look(addresses: Sequence[str], credentials: Credentials) -> Status:
@@ -76,18 +79,30 @@ def _merged(seen: Status, more: Status, trains: bool) -> Status:
     )
 
 
-async def gather(seen: Status, credentials: Credentials) -> dict[str, Report]:
-    """A member that cannot be dialled has left its report with the proposer."""
+async def gather(
+    seen: Status, credentials: Credentials
+) -> tuple[dict[str, Report], dict[str, str]]:
+    """The reports and the refusals, by name.
+
+    A member that cannot be dialled has left its report with the proposer.
+    """
     group = seen.group
     places = {each.name: each.address for each in group.learners if each.unready_s is None}
     places |= {each.name: each.address for each in group.members if not each.undialable}
-    answers, _ = await ask_all(places.values(), credentials, AskReports(), Reports, _REPORT_S)
+    answers, errors = await ask_all(places.values(), credentials, AskReports(), Reports, _REPORT_S)
     found = [report for each in answers.values() for report in each.deposited]
     found += [each.own for each in answers.values()]
-    return {each.name: each for each in found if each.run == group.run}
+    refused = {
+        name: str(errors[address])
+        for name, address in sorted(places.items())
+        if isinstance(errors.get(address), CredentialsError)
+    }
+    return {each.name: each for each in found if each.run == group.run}, refused
 
 
-def overview(seen: Status, reports: Mapping[str, Report]) -> Overview:
+def overview(
+    seen: Status, reports: Mapping[str, Report], refused: Mapping[str, str] = {}
+) -> Overview:
     if seen.report:
         reports = {**reports, seen.name: seen.report}
     names = [*(each.name for each in seen.group.members), *seen.standbys]
@@ -107,6 +122,7 @@ def overview(seen: Status, reports: Mapping[str, Report]) -> Overview:
         labs={lab: _sum(by_lab[lab]) for lab in sorted(by_lab)},
         workers=workers,
         joins=dict(joins[:_RECENT_JOINS]),
+        refused=dict(refused),
     )
 
 

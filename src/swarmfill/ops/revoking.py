@@ -4,40 +4,39 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.revocation import Revocations
+from swarmfill.net.revocation import Revocations, covers
 from swarmfill.ops import trust
-from swarmfill.ops.wire import AskStatus, Share, Shared, Status, ask, ask_all
+from swarmfill.ops.survey import places, survey
+from swarmfill.ops.wire import AskStatus, NobodyListens, Share, Shared, Status, ask, ask_all
 
 CONFIRM_S = 2.5 * trust.COMPARE_EVERY_S
 """A member that cannot be dialled asks by itself, which takes up to 15 s."""
 _SPREAD_S = 60.0
 _AGAIN_S = 1.0
+_PATIENCE_S = 3.0
 
 
 @dataclass
 class Outcome:
     enforced: bool = True
-    """Every member that stays has confirmed it."""
+    """Every member, standby and holder that stays has confirmed it."""
     confirmed: set[str] = field(default_factory=set)
     shut_out: list[str] = field(default_factory=list)
     unconfirmed: dict[str, str] = field(default_factory=dict)
     """The addresses of members, standbys and joiners, by name."""
-    learners: set[str] = field(default_factory=set)
-    """The standbys and joiners that any member knew of, the revoked included."""
+    known: set[str] = field(default_factory=set)
+    """Every worker that anybody knew of, the revoked included."""
 
 
 async def look(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
-    """Every one of them is asked, since any may be left over from a former run."""
-    answers, errors = await ask_all(addresses, credentials, AskStatus(), Status)
-    if not answers:
-        raise errors[addresses[0]]
-    return answers
+    """Everybody is asked, and before the revoked are shut out: only they may know of a standby."""
+    return await survey(addresses, credentials, patience_s=_PATIENCE_S)
 
 
 def present(seen: Mapping[str, Status]) -> dict[str, Status]:
@@ -46,16 +45,15 @@ def present(seen: Mapping[str, Status]) -> dict[str, Status]:
     return {at: each for at, each in placed.items() if _is_live(each)} or placed
 
 
-def lookalikes(name: str, revoked: str, seen: Mapping[str, Status], outcome: Outcome) -> list[str]:
-    """The labs, and labs' workers, that a bare `name` may mean, if no worker is `revoked`."""
-    known = {*outcome.confirmed, *outcome.unconfirmed, *outcome.learners}
-    for each in seen.values():
-        known.update([each.name], each.joining, each.standbys)
-        known.update(member.name for member in each.group.members)
-    if revoked in known:
-        return []
-    labs = {f"{name}/" for each in known if each.startswith(f"{name}/")}
-    return sorted(labs | {each for each in known if each.endswith(f"/{revoked}")})
+def matches(revoked: str, known: Iterable[str]) -> bool:
+    return any(covers([revoked], name) for name in known)
+
+
+def lookalikes(name: str, known: Iterable[str]) -> list[str]:
+    """The labs, and labs' workers, that a name which matches nobody may have been meant for."""
+    bare = name.strip("/").rpartition("/")[2]
+    found = {f"{bare}/" if each.startswith(f"{bare}/") else each for each in known}
+    return sorted(each for each in found if bare in each.split("/"))
 
 
 async def spread(
@@ -66,22 +64,58 @@ async def spread(
         runs.setdefault(status.group.run, {})[address] = status
     # A digest would confirm the list for the worker whose key we may have a copy of.
     notice, outcome = Share(b"", tuple(signed.entries)), Outcome(enforced=bool(runs))
-    others = [address for address, each in seen.items() if not signed.covers(each.name)]
-    await ask_all(others, credentials, notice, Shared)
+    everybody = places(seen)
+    going = {name: address for name, address in everybody.items() if signed.covers(name)}
+    others = {each.name: address for address, each in seen.items() if each.name not in going}
+    give_up_at, is_last = time.monotonic() + CONFIRM_S, False
+    await _tell(others, signed, credentials, outcome)
+    learners = {x.name: x.address for each in seen.values() for x in each.group.learners}
+    learners |= {
+        name: address for name, address in others.items() if not seen[address].group.member
+    }
     for workers in runs.values():
-        await _spread_in(workers, signed, credentials, outcome)
+        learners = await _spread_in(workers, signed, credentials, outcome) | learners
     # Until they know, the revoked go on serving the run's state to each other.
-    members = [member for each in seen.values() for member in each.group.members]
-    going = {each.address: each.name for each in members if signed.covers(each.name)}
-    outcome.shut_out = list(dict.fromkeys(going.values()))
-    await ask_all([*going, *(seen.keys() - others)], credentials, notice, Shared)
+    await ask_all(going.values(), credentials, notice, Shared, _PATIENCE_S)
+    while True:
+        outcome.known.update(everybody, learners, outcome.confirmed, outcome.unconfirmed)
+        learners = {
+            name: address
+            for name, address in learners.items()
+            if name not in outcome.confirmed and not signed.covers(name)
+        }
+        if not learners or is_last:
+            break
+        is_last = time.monotonic() > give_up_at
+        fed, gone = await _tell(others | learners, signed, credentials, outcome)
+        learners = fed | {name: at for name, at in learners.items() if name not in gone}
+        await asyncio.sleep(_AGAIN_S if learners.keys() - outcome.confirmed else 0)
+    outcome.unconfirmed |= learners
+    outcome.enforced &= not learners
+    outcome.shut_out = sorted(filter(signed.covers, outcome.known))
     return outcome
+
+
+async def _tell(
+    workers: Mapping[str, str], signed: Revocations, credentials: Credentials, outcome: Outcome
+) -> tuple[dict[str, str], set[str]]:
+    """Returns the learners that these feed, and the names of those that are no longer there.
+
+    One that cannot be dialled asks a member by itself, and that member then confirms for it.
+    """
+    notice = Share(b"", tuple(signed.entries))
+    answers, errors = await ask_all(workers.values(), credentials, notice, Shared, _PATIENCE_S)
+    for shared in answers.values():
+        if trust.has_all(shared, signed.entries):
+            outcome.confirmed.update(shared.holders)
+    gone = {name for name, at in workers.items() if isinstance(errors.get(at), NobodyListens)}
+    return dict(pair for each in answers.values() for pair in each.learners), gone
 
 
 async def _spread_in(
     workers: Mapping[str, Status], signed: Revocations, credentials: Credentials, outcome: Outcome
-) -> None:
-    """Until each member has confirmed it, or has left the run."""
+) -> dict[str, str]:
+    """Until each member has confirmed it, or has left the run. Returns the run's learners."""
     status = max(workers.values(), key=lambda each: (each.group.member, each.group.index))
     # A revoked member is not trusted to pass it on, unless nobody else is left.
     listed = sorted(workers, key=lambda address: not workers[address].group.member)
@@ -96,7 +130,7 @@ async def _spread_in(
             shared = await ask(messengers[0], credentials, request, Shared, _SPREAD_S)
             outcome.confirmed.update(shared.holders)
             learners, told = dict(shared.learners), True
-            outcome.learners.update(learners, shared.shut_out)
+            outcome.known.update(learners)
             status = await ask(messengers[0], credentials, AskStatus(), Status)
         except SwarmfillError:
             del messengers[0]
@@ -110,9 +144,8 @@ async def _spread_in(
             break
         await asyncio.sleep(_AGAIN_S if told else 0)
     outcome.enforced &= told and bool(status.group.members) and not missing
-    for name, address in (learners | missing).items():
-        if name not in outcome.confirmed and not signed.covers(name):
-            outcome.unconfirmed[name] = address
+    outcome.unconfirmed |= missing
+    return learners
 
 
 def _is_live(status: Status) -> bool:

@@ -6,13 +6,16 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.paxos import recovery
+from swarmfill.net.address import parse
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import OtherRelease
+from swarmfill.net.names import Target, resolve
 from swarmfill.net.revocation import covers
-from swarmfill.ops.wire import AskStatus, Reserve, Status, ask, ask_all
+from swarmfill.ops.wire import PATIENCE_S, AskStatus, Reserve, Status, ask, ask_all, refusals
 
 log = logging.getLogger(__name__)
 
@@ -27,18 +30,22 @@ async def survey(
     addresses: Sequence[str],
     credentials: Credentials,
     failures: dict[str, SwarmfillError] | None = None,
+    patience_s: float = PATIENCE_S,
 ) -> dict[str, Status]:
     """Everyone who answers, by address: those given, and each member or standby that they name.
 
     The revoked are left out. With most of the votes, they may be training on among themselves.
-    `failures` gets the error of each address that gave no answer.
+    `failures` gets the error of each other address that gave no answer. The patience is for
+    those that were not given.
     """
     revoked: set[str] = set()
     found: dict[str, Status] = {}
     asked: set[str] = set()
     waiting = list(addresses)
     while waiting:
-        answers, errors = await ask_all(waiting, credentials, AskStatus(), Status)
+        answers, errors = await ask_all(
+            waiting, credentials, AskStatus(), Status, patience_s if found else PATIENCE_S
+        )
         if not found and not answers:
             raise errors[waiting[0]]
         if failures is not None:
@@ -48,9 +55,57 @@ async def survey(
         revoked.update(*(status.revoked for status in answers.values()))
         groups = [status.group for status in answers.values()]
         named = [m.address for each in groups for m in each.members if not covers(revoked, m.name)]
-        named += [learner.address for each in groups for learner in each.learners]
+        named += [
+            x.address for each in groups for x in each.learners if not covers(revoked, x.name)
+        ]
         waiting = [address for address in named if address not in asked]
+    if failures and (refused := refusals(failures)):  # An expired certificate tells no name.
+        dead = await _endpoints(at for name, at in places(found).items() if covers(revoked, name))
+        for address in refused:
+            if dead & await _endpoints([address]):
+                del failures[address]
     return {address: each for address, each in found.items() if not covers(revoked, each.name)}
+
+
+async def _endpoints(addresses: Iterable[str]) -> set[Target]:
+    found: set[Target] = set()
+    for address in addresses:
+        with contextlib.suppress(OSError):
+            found.update(await resolve(*parse(address)))
+    return found
+
+
+def places(found: Mapping[str, Status]) -> dict[str, str]:
+    """The address of each worker that answered, and of each member or learner that they name."""
+    named = {x.name: x.address for each in found.values() for x in each.group.learners}
+    named |= {x.name: x.address for each in found.values() for x in each.group.members}
+    return named | {each.name: address for address, each in found.items()}
+
+
+async def survey_stopped(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
+    """A survey for a recovery. Raises `SwarmfillError` unless the run is known to have stopped."""
+    errors: dict[str, SwarmfillError] = {}
+    require_stopped(found := await survey(addresses, credentials, errors))
+    names = {address: name for name, address in places(found).items()}
+    refused = refusals(errors)
+    for address, error in list(refused.items()):
+        if isinstance(error, OtherRelease):
+            del refused[address]
+            if any(address == x.address for each in found.values() for x in each.group.members):
+                # Survivors that were cut off know of no handover, and cannot ask the next run.
+                raise SwarmfillError(
+                    f"The missing member at {address} now runs another release, so the run may "
+                    "have gone on there. If so, restart the survivors under that release. If not, "
+                    "stop that worker and try again. Nothing was changed."
+                )
+    if refused:
+        raise SwarmfillError(
+            f"These are alive but cannot be asked, and may be training or hold a later step: "
+            f"{', '.join(sorted(names.get(at, at) for at in refused))}. {refused[min(refused)]} "
+            "Renew their certificates, or else stop or revoke them, and try again. "
+            "Nothing was changed."
+        )
+    return found
 
 
 async def choose_origin(

@@ -3,18 +3,17 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
+import math
 import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import CredentialsError, SwarmfillError
-from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import Link
-from swarmfill.net.revocation import MAX_ENTRIES, Revocation
-from swarmfill.ops.wire import Share, Shared, ask, ask_all
+from swarmfill.net.link import open_links, take_revocations
+from swarmfill.net.revocation import Revocation
+from swarmfill.ops.wire import Share, Shared, ask, ask_all, refusals
 
 log = logging.getLogger(__name__)
 
@@ -22,11 +21,11 @@ COMPARE_EVERY_S = 10.0
 WARN_BEFORE_S = 30 * 86400
 GRACE_S = 7 * 86400
 """For so long after its end, a certificate is accepted on the connections that are open."""
-_WARN_EVERY_S = 3600.0
+_WARN_EVERY_S, _WARN_EXPIRED_EVERY_S = 3600.0, 300.0
 _MOST_ASKED = 8
 _PATIENCE_S = 3.0
 _LOOK_EVERY_S = 0.5
-_CUT_OFF_LOOKS = 20
+_EXPIRY_LOOK_S = 1.0
 
 
 def expiry_warning(name: str, expires_at_s: float, now_s: float) -> str | None:
@@ -41,56 +40,38 @@ def expiry_warning(name: str, expires_at_s: float, now_s: float) -> str | None:
     )
 
 
-async def announce_expiry(credentials: Credentials) -> None:
-    while True:
-        await asyncio.sleep(1.0)  # The join comes first.
-        identity = credentials.identity
-        if warning := expiry_warning(identity.name, identity.expires_at_s, time.time()):
-            log.warning("%s", warning)
-        await asyncio.sleep(_WARN_EVERY_S)
+async def watch_expiry(credentials: Credentials) -> None:
+    """Warns of the certificate's end, which ends no worker.
 
-
-async def end_with_certificate(credentials: Credentials, status: Callable[[], GroupStatus]) -> None:
-    """Raises once the certificate has expired and the worker has need of a new connection.
-
-    Until then it trains on over its open ones: certificates that were signed together expire
-    together, and ending them all at that moment would end the run. A renewed one is taken up.
+    Certificates that were signed together expire together, so that would end every copy at once.
+    A worker trains on over its open connections, or else keeps its state until it is renewed.
     """
-    sweep_at = 0.0
-    looks, renewing = 0, asyncio.create_task(credentials.keep_current())
-    try:
-        while looks < _CUT_OFF_LOOKS:
-            await asyncio.sleep(_LOOK_EVERY_S)
-            expires_at_s = credentials.identity.expires_at_s
-            if time.time() < expires_at_s and time.monotonic() > sweep_at:
-                sweep_at = time.monotonic() + _CUT_OFF_LOOKS * _LOOK_EVERY_S
-                _drop_the_long_expired(credentials)
-            looks = looks + 1 if time.time() > expires_at_s and _cut_off(status()) else 0
-    finally:
-        renewing.cancel()
-    raise CredentialsError(expiry_warning(credentials.name, expires_at_s, time.time()))
+    warned_at, had_expired = -math.inf, False
+    while True:
+        await asyncio.sleep(_EXPIRY_LOOK_S)  # The join comes first.
+        identity, now_s = credentials.identity, time.time()
+        if not (expired := now_s > identity.expires_at_s):
+            _drop_the_long_expired(credentials)
+        every_s = _WARN_EXPIRED_EVERY_S if expired else _WARN_EVERY_S
+        is_due = time.monotonic() - warned_at > every_s or expired > had_expired
+        if is_due and (warning := expiry_warning(identity.name, identity.expires_at_s, now_s)):
+            log.warning("%s", warning)
+            warned_at = time.monotonic()
+        had_expired = expired
 
 
 def _drop_the_long_expired(credentials: Credentials) -> None:
-    """Only for a worker whose own certificate is valid, so that a copy of the state stays."""
-    for link in list(Link.live):
-        ours = link.credentials is credentials and not link.closed
-        if ours and time.time() > link.peer.expires_at_s + GRACE_S:
+    """Only for a worker whose own certificate is valid, so that the run keeps its last links."""
+    for link in open_links(credentials):
+        if time.time() > link.peer.expires_at_s + GRACE_S:
             link.close()  # One that has been renewed dials again.
-
-
-def _cut_off(group: GroupStatus) -> bool:
-    """A standby is no member, and is not cut off while it follows or keeps an ended run's copy."""
-    if group.stall_cause in ("majority", "stranded"):
-        return True
-    return not (group.member or group.stall_cause == "ended" or (group.run and group.traffic.links))
 
 
 def _some(addresses: Sequence[str]) -> list[str]:
     return random.sample(addresses, min(len(addresses), _MOST_ASKED))
 
 
-def _has_all(answer: Shared, entries: Iterable[Revocation]) -> bool:
+def has_all(answer: Shared, entries: Iterable[Revocation]) -> bool:
     return {each.name for each in entries} <= {each.name for each in answer.entries}
 
 
@@ -118,9 +99,7 @@ class Revoker:
         self._holders: tuple[bytes, set[str]] = b"", set()
         """Who has shown this digest. It is all that tells of a worker that cannot be dialled."""
         self._list = credentials.revocations
-        self._taking = asyncio.Lock()
         self._spreading = 0
-        self._shut_out: set[str] = set()
 
     async def run(self, neighbors: Sequence[str]) -> None:
         """Until cancelled, or until this worker is itself revoked."""
@@ -149,7 +128,11 @@ class Revoker:
                 request = Share(self._list.digest if confirm else b"", lacking)
                 await ask(address, self._credentials, request, Shared, _PATIENCE_S)
         except (SwarmfillError, OSError) as error:
-            log.debug("Could not compare revocations with %s: %s", address, error)
+            # A command names a refused certificate, since that worker may well hold a later step.
+            is_news = not confirm and refusals({address: error})
+            log.log(
+                logging.WARNING if is_news else logging.DEBUG, "%s is left out. %s", address, error
+            )
             return False
         return True
 
@@ -169,8 +152,7 @@ class Revoker:
             news, holders = () if same else entries, {*self._holders[1]}
             learners = fed | dict(self._learners())
             if not request.spread:
-                known = (*holders,), (*learners.items(),), (*self._shut_out,)
-                return Shared(news, int(same), (), *known)
+                return Shared(news, int(same), (), (*holders,), (*learners.items(),))
             push = Share(digest, entries)
             told, errors = await ask_all(members, self._credentials, push, Shared, _PATIENCE_S)
             learners.update(pair for each in told.values() for pair in each.learners)
@@ -178,39 +160,19 @@ class Revoker:
             told |= (await ask_all(spares, self._credentials, push, Shared, _PATIENCE_S))[0]
         finally:
             self._spreading -= request.spread
-        took = [each for each in told.values() if each.told or _has_all(each, entries)]
+        took = [each for each in told.values() if each.told or has_all(each, entries)]
         holders.update(*(each.holders for each in took))
         unreached = [at for at, error in errors.items() if not isinstance(error, CredentialsError)]
-        shut_out = self._shut_out.union(*(each.shut_out for each in told.values()))
-        known = (*holders,), (*learners.items(),), (*shut_out,)
-        return Shared(news, len(took) + 1, (*unreached,), *known)
+        return Shared(news, len(took) + 1, (*unreached,), (*holders,), (*learners.items(),))
 
     async def _watch_own_name(self) -> None:
-        """Only a signature ends a worker. A peer's bare word would let any peer end them all."""
-        while True:
+        name = self._credentials.name
+        while self._spreading or not self._list.covers(name):  # The operator awaits that answer.
             await asyncio.sleep(_LOOK_EVERY_S)
-            while self._list.alleged:
-                try:
-                    await self._take([self._list.alleged.popleft()])
-                except (CredentialsError, OSError) as error:
-                    log.debug("Ignored a refusal: %s", error)
-            async with self._taking:  # So that it is saved first.
-                if not self._spreading:  # The operator is waiting for that answer.
-                    self._credentials.check(self._credentials.name)
+        await asyncio.to_thread(self._list.save_learned)
+        self._credentials.check(name)
 
     async def _take(self, entries: Sequence[Revocation]) -> None:
-        if len(entries) > MAX_ENTRIES:
-            raise CredentialsError(f"A run holds at most {MAX_ENTRIES:,} revocations.")
-        async with self._taking:
-            news = self._list.unknown(entries)
-            fed = dict(self._learners()) if news else {}
-            if news := news and await asyncio.to_thread(self._list.signed, news):
-                self._list.add(news)
-                self._shut_out.update(name for name in fed if self._list.covers(name))
-                log.warning("Revoked: %s", ", ".join(entry.name for entry in news))
-            for link in list(Link.live):
-                if link.credentials is self._credentials and self._list.covers(link.peer.name):
-                    with contextlib.suppress(CredentialsError, ConnectionError):
-                        link.authenticate()  # Tells the peer why, and closes.
-            if news:
-                await asyncio.to_thread(self._list.try_to_save)
+        await take_revocations(self._credentials, entries)
+        if entries:  # What a worker has confirmed must outlast its restart.
+            await asyncio.to_thread(self._list.save_learned)

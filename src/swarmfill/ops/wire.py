@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -14,7 +14,7 @@ from swarmfill.group.events import Handover
 from swarmfill.group.log.records import Count, Digest, Text
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import Service, connect
+from swarmfill.net.link import Outsider, Service, TurnedAway, connect
 from swarmfill.net.revocation import Revocation
 from swarmfill.ops.report import Report
 from swarmfill.transfer.serve.donor import DonorStatistics
@@ -175,8 +175,6 @@ class Shared(Message, frozen=True):
     """The workers that are known to enforce every entry of the one that answers."""
     learners: tuple[tuple[str, str], ...] = ()
     """The names and addresses of the standbys and joiners that these know of."""
-    shut_out: tuple[str, ...] = ()
-    """The revoked standbys and joiners that these were feeding when they heard of it."""
 
 
 class Refused(Message, frozen=True):
@@ -193,6 +191,23 @@ Answer = TypeVar("Answer", bound=Message)
 
 class NoAnswer(SwarmfillError):
     """A worker could not be reached, or would not do what was asked."""
+
+
+class NobodyListens(NoAnswer):
+    """The host has refused the connection."""
+
+
+def refusals(errors: Mapping[str, Exception]) -> dict[str, TurnedAway]:
+    """Those that come from a live process which may belong to the run, such as an expired worker.
+
+    They are answers, and not silence. A revoked worker counts as dead, and so does one whose
+    address has passed to another run.
+    """
+    return {
+        address: error
+        for address, error in errors.items()
+        if isinstance(error, TurnedAway) and not isinstance(error, Outsider)
+    }
 
 
 async def ask(
@@ -213,7 +228,7 @@ async def ask(
     except TimeoutError:
         raise NoAnswer(f"{address} did not answer within {patience_s:g} s.") from None
     except ConnectionRefusedError:
-        raise NoAnswer(f"No worker listens at {address}.") from None
+        raise NobodyListens(f"No worker listens at {address}.") from None
     except OSError as error:
         raise NoAnswer(f"Cannot reach {address}: {error}.") from None
     if isinstance(answer, Refused):

@@ -10,7 +10,6 @@ from typing import Self
 
 from swarmfill.net import forks
 from swarmfill.net.advertising import advertised
-from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.join import PATIENCE_S
@@ -45,7 +44,7 @@ class Server:
         self.state_reader = StateReader(ours, budget_bytes)
         self._donor = Donor(self._channel, self._listener, group)
         self._background = Background("swarmfill-server")
-        self._task = self._background.run(self._start(credentials))
+        self._task = self._background.run(self._start())
 
     def __enter__(self) -> Self:
         return self
@@ -81,11 +80,10 @@ class Server:
             self._channel.close()
             self.state_reader.close()
 
-    async def _start(self, credentials: Credentials) -> asyncio.Task[None]:
+    async def _start(self) -> asyncio.Task[None]:
         self._listener.start()
         task = asyncio.create_task(self._donor.run())
         task.add_done_callback(lambda _: self._listener.close())
-        self._renewing = asyncio.create_task(credentials.keep_current())
         return task
 
 

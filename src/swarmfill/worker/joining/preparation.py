@@ -35,7 +35,8 @@ class Preparation:
             return
         with contextlib.ExitStack() as stack:
             self._sidecar = stack.enter_context(contextlib.closing(Launcher(config)))
-            dialer = dialer_for(config, Credentials.load(config.credentials))
+            credentials = Credentials.load(config.credentials)
+            self._run_pem, dialer = credentials.run_pem, dialer_for(config, credentials)
             self._dialer = stack.enter_context(contextlib.closing(dialer))
             self._reserve = stack.enter_context(contextlib.closing(Reserve()))
             dialer.warm(config.neighbors, self._reserve.fill)
@@ -72,7 +73,7 @@ def take(config: Config, credentials: Credentials) -> tuple[Launcher, Dialer | N
     """What was prepared for this worker, or else new ones. The caller closes both."""
     for each in list(_waiting):
         if each._key == _key(config) and each._claim():
-            if not each._sidecar.failed:
+            if not each._sidecar.failed and each._run_pem == credentials.run_pem:
                 return each._sidecar, each._dialer
             each._exit.close()
     with contextlib.ExitStack() as stack:

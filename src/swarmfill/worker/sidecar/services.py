@@ -11,7 +11,6 @@ from swarmfill.config import Config
 from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.ops import trust
 from swarmfill.ops.admin import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
@@ -27,7 +26,8 @@ async def run(
 ) -> None:
     def trainer() -> OfTrainer:
         own, others = told()
-        step = {} if others.trained_step is None else {"step": others.trained_step}
+        known = own.values and others.trained_step is not None  # A pull applies updates too.
+        step = {"step": float(others.trained_step or 0)} if known else {}
         of_group = others.overdue, others.held_back, others.stalled
         return OfTrainer(own.values | step, own.meters, own.join, *of_group)
 
@@ -37,5 +37,4 @@ async def run(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
-        tasks.create_task(trust.end_with_certificate(credentials, group.status))
         listener.start()

@@ -1,0 +1,149 @@
+"""A revoked name gets nothing from anybody, and `revoke` succeeds only if that is so."""
+
+import asyncio
+import contextlib
+import shutil
+
+import msgspec
+import pytest
+
+import swarmfill
+from swarmfill.net import authority, revocation, signatures
+from swarmfill.net.authority import Authority
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import revoking, wire
+from swarmfill.transfer import Server, pull
+from tests.cli.site import eventually
+from tests.ops.runs import run as run
+
+
+def test_a_worker_refuses_the_revoked_from_the_moment_at_which_it_holds_the_state(run, tmp_path):
+    with run.found("a") as a, contextlib.ExitStack() as stack:
+        run.revoke("thief", a)
+        thief = Credentials.load(run.keys["thief"])
+        for name in "b", "c", "timer":
+            spare = stack.enter_context(swarmfill.standby({}, id, run.config(name, a)))
+            with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+                asyncio.run(wire.ask(spare.address, thief, wire.AskStatus(), wire.Status))
+
+
+def test_a_server_takes_the_revocations_of_those_whom_it_pulls_from(run):
+    first, second = (Credentials.load(run.keys[name]) for name in "ab")
+    first.revocations.add([run.authority.revoke("thief")])
+    with Server(first, "127.0.0.1:0") as source, Server(second, "127.0.0.1:0") as healed:
+        source.publish(3, {})
+        healed.publish(pull({}, second, [source.address]).step, {})
+        with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+            pull({}, run.keys["thief"], [healed.address])
+
+
+def test_a_standby_that_only_the_revoked_leader_knows_of_confirms_too(run):
+    with (
+        run.found("thief") as leader,
+        swarmfill.standby({}, id, run.config("b", leader)) as spare,
+        swarmfill.join({}, id, run.config("a", leader)) as a,
+    ):
+        eventually(lambda: run.ask(leader, wire.AskStatus(), wire.Status).standbys)
+        signed = revocation.Revocations(run.file.parent / "authority/run.pem")
+        signed.add([run.authority.revoke("thief")])
+        operator = Credentials.load(run.keys["operator"])
+        seen = asyncio.run(revoking.look([a.address], operator))
+        outcome = asyncio.run(revoking.spread(signed, seen, operator))
+        assert outcome.enforced and {"a", "b"} <= outcome.confirmed
+        assert run.revoked_at(spare) == ("thief",)
+
+
+def test_revoke_fails_and_names_a_standby_that_does_not_confirm(run, monkeypatch):
+    ask = wire.ask
+
+    async def losing(address, credentials, request, *rest):
+        if address == spare.address:
+            raise wire.NoAnswer("It is cut off.")
+        answer = await ask(address, credentials, request, *rest)
+        if isinstance(answer, wire.Shared):
+            return msgspec.structs.replace(answer, holders=("a",))
+        return answer
+
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)) as spare:
+        eventually(lambda: run.ask(a, wire.AskStatus(), wire.Status).standbys)
+        monkeypatch.setattr(revoking, "CONFIRM_S", 0)
+        for module in wire, revoking:
+            monkeypatch.setattr(module, "ask", losing)
+        done = run.revoke_as_operator("thief", a)
+    assert done.exit_code == 1 and f"b, at {spare.address}, has not confirmed" in done.stdout
+
+
+def test_a_revoked_standby_is_listed_as_shut_out(run):
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("thief", a)):
+        eventually(lambda: run.ask(a, wire.AskStatus(), wire.Status).standbys)
+        assert "shut out: thief." in run.revoke_as_operator("thief", a).stdout
+
+
+@pytest.mark.parametrize(
+    ("words", "missed"),
+    [
+        ("olso/a1", "oslo/a1"),
+        ("lima", "lima/"),
+        ("olso/", "anybody"),
+        ("theif", "anybody"),
+        ("lima/b1", "anybody"),
+        ("lima/b1 --absent", ""),
+        ("lima/", ""),
+        ("thief", ""),
+    ],
+)
+def test_revoke_fails_for_a_name_that_neither_the_run_nor_the_authority_knows(
+    run, tmp_path, words, missed
+):
+    run.keys["oslo/a1"] = tmp_path / "a1"
+    run.authority.issue(tmp_path / "a1", "oslo/a1")
+    run.authority.issue(tmp_path / "lima", "lima/")
+    with run.found("oslo/a1") as a:
+        done = run.revoke_as_operator(words, a)
+    assert done.exit_code == bool(missed), done.output
+    assert (f"does not shut out {missed}" in done.stderr) == bool(missed)
+
+
+def test_a_key_is_never_certified_under_a_second_name(run, tmp_path):
+    with pytest.raises(swarmfill.CredentialsError, match="is the key of thief"):
+        authority.request(run.keys["thief"], "fresh")
+    (run.keys["thief"] / "worker.pem").unlink()
+    with pytest.raises(swarmfill.CredentialsError, match="has the key of thief"):
+        run.authority.sign(authority.request(run.keys["thief"], "fresh"), "fresh")
+    assert run.authority.sign(authority.request(run.keys["a"], "a"), "a")
+
+
+def test_an_expired_answer_does_not_replace_a_certificate(run, tmp_path):
+    request, answer = authority.request(run.keys["a"], "a"), tmp_path / "answer.pem"
+    answer.write_bytes(run.authority.sign(request, "a", days=-1))
+    with pytest.raises(swarmfill.CredentialsError, match="expired on"):
+        authority.install(run.keys["a"], signatures.read_chain(answer))
+    assert Credentials.load(run.keys["a"]).name == "a"
+
+
+def test_a_process_keeps_its_authority_when_another_runs_credentials_are_installed(
+    run, tmp_path, caplog
+):
+    other, credentials = Authority.create(tmp_path / "other"), Credentials.load(run.keys["a"])
+    for name in "a", "stranger":
+        other.issue(tmp_path / name, name)
+    with Server(credentials, "127.0.0.1:0") as server:
+        server.publish(3, {})
+        shutil.copytree(tmp_path / "a", run.keys["a"], dirs_exist_ok=True)
+        credentials.renew()
+        with pytest.raises(swarmfill.CredentialsError, match="not valid for this run"):
+            pull({}, tmp_path / "stranger", [server.address])
+        credentials.revocations.adopt([other.revoke("b"), run.authority.revoke("thief")])
+        assert pull({}, run.keys["b"], [server.address]).step == 3
+        assert credentials.revocations.covers("thief")
+    assert "is not used" in caplog.text
+
+
+@pytest.mark.parametrize("start", [b"\xef\xbb\xbf", "Troms\u00f8's copy\n".encode()])
+def test_an_authoritys_file_as_an_editor_saves_it_is_the_same_authority(run, tmp_path, start):
+    credentials = Credentials.load(run.keys["a"])
+    run.authority.issue(new := tmp_path / "new", "a")
+    (new / "run.pem").write_bytes(start + (new / "run.pem").read_bytes().replace(b"\n", b"\r\n"))
+    shutil.copytree(new, run.keys["a"], dirs_exist_ok=True)
+    credentials.renew()
+    assert credentials.identity == Credentials.load(new).identity
