@@ -37,17 +37,6 @@ def test_the_first_joiner_from_outside_a_nat_costs_sums_in_stripes_under_a_secon
     assert max(gaps_s(world, steps)) < world.job.step_s + 1
 
 
-@known("It copies a shard for a peer just after its own repair has begun.")
-@pytest.mark.parametrize("seed", [1500002034, 1500003280])
-def test_a_worker_gives_no_shard_that_its_repair_has_emptied(seed):
-    play(seed)
-
-
-@known("It stops, although two others could have shown which state is right.")
-def test_a_worker_is_repaired_when_two_others_agree():
-    play(1400005225)
-
-
 @known("The cause has not been traced.")
 @pytest.mark.parametrize("seed", [1500006803, 1500008750])
 def test_everybody_trains_again_once_the_group_has_healed(seed):

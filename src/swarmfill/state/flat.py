@@ -125,6 +125,11 @@ class Memory:
     def places(self) -> dict[str, Place]:
         return arrays.places_of(self._named, self._own)
 
+    @property
+    def is_read_only(self) -> bool:
+        """Whether an array was read-only when this was made, whatever its flag is now."""
+        return any(each.readonly for each in self._own if each is not _NONE)
+
     def buffers(self) -> Sequence[memoryview]:
         copied = self.copied()
         strided = {at: array for at, array in copied.items() if arrays.is_strided(array)}

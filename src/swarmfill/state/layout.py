@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated, Protocol, runtime_checkable
 
 import msgspec
@@ -72,6 +72,8 @@ class State(Protocol):
     - `restore(saved)`, which loads a `state.restoring.Saved` checkpoint by rules of its own.
     - The methods of `worker.joining.reseeding.Reseedable`, which keep a standby's seeded state
       recent.
+    - `without_seeded(theirs)`, which turns a donor's `Description.seeded` into one whose load
+      leaves the worker's own seeded state alone. Without it, a repair loads the worker's own bytes.
 
     For memory that the host cannot address, a capture and a load may have `store()`, which returns
     a `state.store.Store`. A capture may have `arrangement()`, a hash of its tensors' strides and
@@ -105,6 +107,15 @@ def require_same(ours: Sequence[Tensor], theirs: Sequence[Tensor], in_order: boo
     for at, (mine, other) in enumerate(zip(ours, theirs, strict=True) if in_order else ()):
         if mine != other:
             raise LayoutMismatch(f"tensor {at}", repr(mine.name), repr(other.name))
+
+
+def keeping_seeded(state: State) -> Callable[[Description], Description]:
+    """What a repair does to a description, so that only the replicated state is loaded from it."""
+    without = getattr(state, "without_seeded", None)
+    own = b"" if without else state.capture().describe().seeded
+    return lambda theirs: msgspec.structs.replace(
+        theirs, seeded=without(theirs.seeded) if without else own
+    )
 
 
 def arrangement_of(capture: Capture) -> bytes:

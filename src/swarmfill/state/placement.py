@@ -47,6 +47,8 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     places: dict[str, Place]
     sharing: bytes = b""
     """A tree's `Sharing`, encoded. Older checkpoints have none."""
+    locked: tuple[str, ...] = ()
+    """The arrays that were read-only as the run began, and that `apply` has never replaced."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self, order="deterministic")

@@ -76,7 +76,7 @@ def merged(ours: Any, theirs: Any, sharing: Sharing) -> Any:
     done: dict[int, Any] = {}
 
     def build(value: Any) -> Any:
-        if type(value) not in CONTAINERS:
+        if type(value) not in _HOLDERS:
             return value
         if id(value) not in done:
             items = [build(item) for _, item in _entries(value)]
@@ -108,10 +108,10 @@ def _entries(container: Any) -> Iterable[tuple[Any, Any]]:
 
 
 def _offers(ours: Any, theirs: Any, path: Path) -> Iterator[tuple[Path, int, Any]]:
-    if type(ours) is type(theirs) and type(ours) in CONTAINERS:
+    if type(ours) is type(theirs) and type(ours) in _HOLDERS:
         yield path, id(theirs), ours
-        for key, item in _entries(theirs):
-            if type(item) in CONTAINERS:
+        for key, item in _entries(theirs) if type(ours) in CONTAINERS else ():
+            if type(item) in _HOLDERS:
                 yield from _offers(at(ours, (key,)), item, (*path, key))
 
 
@@ -121,6 +121,10 @@ def _filled(ours: Any, theirs: Any, items: list[Any]) -> Any:
         return ours if same else tuple(items)
     if type(ours) is list:
         ours[:] = items
+        return ours
+    if type(ours) is set:
+        ours.clear()
+        ours.update(items)
         return ours
     keys = list(theirs)
     if list(ours) != keys or not set(map(type, [*ours, *keys])) <= {str, int}:

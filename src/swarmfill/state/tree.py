@@ -4,18 +4,21 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
+import itertools
 import logging
 import threading
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 
 from swarmfill.errors import LayoutMismatch, Misloaded, ProtocolError, UnsupportedValue
-from swarmfill.state import arrays, codec, placement, restoring
+from swarmfill.state import arrays, codec, locks, placement, restoring
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
+from swarmfill.state.locks import Locks, is_locked
 from swarmfill.state.parts import Declaration, Parts, Touches
 from swarmfill.state.placement import Place, Placement
 from swarmfill.state.sharing import Path, Sharing
@@ -25,6 +28,8 @@ log = logging.getLogger(__name__)
 
 _Odd = dict[str, tuple[Array, Place | None, Place | None]]
 """Arrays that the caller laid out in a way of its own: each with its place, and the group's."""
+_OWN = "own"
+"""In the place of a description's seeded state, which a load then leaves as it is."""
 
 
 class _Birth(NamedTuple):
@@ -40,10 +45,10 @@ _began_as: dict[int, tuple[bytes, _Birth]] = {}
 
 
 class Tree:
-    """Loads in place: the caller's arrays, dicts and lists stay the same objects.
+    """Loads in place: the caller's arrays, dicts, lists and sets stay the same objects.
 
     The exception is an array that the group's `apply` has since added, removed or replaced with
-    one of another form. A load does the same here.
+    one of another form, or with a read-only one. A load does the same here.
     """
 
     def __init__(
@@ -128,6 +133,10 @@ class Tree:
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         return codec.encode({**codec.decode(own), "seeded": _read(theirs)[1]})
 
+    def without_seeded(self, theirs: bytes) -> bytes:
+        said = _read(theirs)[0]
+        return codec.encode({"placement": said.encode(), "seeded": _OWN}) if said else theirs
+
     def take_seeded(self, theirs: bytes) -> None:
         if found := self.load_seeded(_read(theirs)[1]):
             filling, values, contents = found
@@ -138,6 +147,8 @@ class Tree:
 
     def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
         """Checks and allocates. Gives the values and contents with which to finish."""
+        if seeded == _OWN:
+            return None
         if (self._seeded is None) != (seeded is None):
             sides = ("present", "missing") if seeded is None else ("missing", "present")
             raise LayoutMismatch("seeded", *sides)
@@ -165,7 +176,7 @@ class _Root:
         self._origin = b""
         """The layout that the run began with."""
         self._birth = _Birth(b"", {}, [])
-        self._read_only: list[str] = []
+        self.locks = Locks({})
         self.in_use = False
         """It has been captured, so its arrays are the run's and no longer only the caller's."""
         self._odd: _Odd = {}
@@ -197,7 +208,7 @@ class _Root:
             left, birth = _began_as.get(id(self._root), (b"", self._birth))
             self._birth = birth if left == now else _Birth(now, flat.ids, flat.tied_paths())
             self._origin = self._birth.layout
-            self._read_only = [name for name, a in flat.arrays.items() if not a.flags.writeable]
+            self.locks = Locks(flat.arrays)
         return flat
 
     def release(self) -> None:
@@ -221,7 +232,7 @@ class _Root:
                 places |= {name: usual} if usual else {}
         origin = self._origin or placement.fingerprint(flat.memory.tensors, places)
         said = codec.encode((flat.twins, self._rebound(flat)), arrays.reduce_scalar)
-        return Placement(origin, places, said)
+        return Placement(origin, places, said, self.locks.lasting(flat.arrays))
 
     def load(self, specs: Sequence[Tensor], values: bytes, theirs: Placement | None) -> _Filling:
         flat = self.flatten()
@@ -231,8 +242,8 @@ class _Root:
         same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
         if not follows and not same:
             require_same(flat.memory.tensors, specs, in_order=False)
-        for name in () if self.in_use else self._read_only:
-            raise UnsupportedValue(name, "the array is read-only")
+        if not self.in_use:
+            self.locks.require_loadable(flat.arrays, {*theirs.locked} if theirs else ())
         self._require_kind(values)
         filling = self._allocate(flat, specs, values, theirs or ours, follows)
         if same and filling.replaces and values == flat.values and theirs == ours:
@@ -254,7 +265,8 @@ class _Root:
         said = _sharing_of(theirs) or Sharing(flat.twins)
         same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
         ordinary = not (said.rebound or flat.memory.places or theirs.places or self._odd)
-        if same and ordinary and all(each.flags.writeable for each in flat.arrays.values()):
+        keeps = functools.partial(self.locks.keeps, lasting={*theirs.locked})
+        if same and ordinary and all(itertools.starmap(keeps, flat.arrays.items())):
             return _Filling(self, flat, flat.arrays, theirs, said, {})  # Every array stays.
         names = {name: name for name in flat.arrays}
         if follows and (said.rebound or not same):
@@ -264,7 +276,8 @@ class _Root:
             return names.get(name, f"\0{name}")
 
         places = placement.renamed(self.placement(flat).places, rename)
-        held = {new: flat.arrays[old] for old, new in names.items()}
+        named = ((new, flat.arrays[old]) for old, new in names.items())
+        held = {name: array for name, array in named if keeps(name, array)}
         replaced = set(map(rename, flat.names_only_at(said.rebound, values)))
         kept = self._ranked(held, {*places, *theirs.places}, replaced)
         plan = placement.plan(places, theirs.places, kept, () if follows else kept)
@@ -283,7 +296,7 @@ class _Root:
             targets = {spec.name: made[spec.name] for spec in specs}  # In the group's order.
         return _Filling(self, flat, targets, theirs, said, odd)
 
-    def loaded(self, origin: bytes, odd: _Odd, rebound: Collection[Path]) -> None:
+    def loaded(self, theirs: Placement, odd: _Odd, rebound: Collection[Path]) -> None:
         """From now on it tells the group's `rebound` paths, and not those of its own past."""
         if (new := odd.keys() - self._odd.keys()) and self._path == "state":
             log.warning(
@@ -292,16 +305,16 @@ class _Root:
                 "group does.",
                 min(new),
             )
-        self._origin, self._odd = origin, odd
+        self._origin, self._odd = theirs.origin, odd
         built, flat = self._birth.ids, self.flatten()
+        self.locks.loaded(flat.arrays, theirs.locked)
         built.update({path: flat.id_at(path) or 0 for path in self._rebound(flat)})
         built.update(dict.fromkeys(rebound, 0))
 
     def _ranked(
-        self, named: Mapping[str, Array], placed: set[str], replaced: Collection[str]
+        self, held: dict[str, Array], placed: set[str], replaced: Collection[str]
     ) -> dict[str, Array]:
         """Our arrays that can take the group's bytes, with those that matter most at the front."""
-        held = {name: array for name, array in named.items() if array.flags.writeable}
         built = set(self._birth.ids.values()) if placed else set()
 
         def rank(name: str) -> tuple[bool, bool, int, str]:
@@ -327,11 +340,22 @@ class _Filling:
         self._root, self._flat, self._targets = root, flat, targets
         self._theirs, self._said, self._odd = theirs, said, odd
         self.replaces = targets is not flat.arrays
-        self._memory = Memory(targets) if self.replaces else flat.memory
+        self._compared: dict[int, tuple[str, Array]] = {}
+        """By place, the arrays that cannot be written. Copies take the bytes that they need."""
+        stand_ins: dict[str, Array] = {}
+        for at, (name, array) in enumerate(targets.items()):
+            if is_locked(array) and root.locks.is_writable(array):
+                stand_ins[name] = locks.unlocked(array)
+            elif is_locked(array):
+                stand_ins[name], self._compared[at] = array.copy(), (name, array)
+        usable = not (self.replaces or stand_ins or flat.memory.is_read_only)
+        self._memory = flat.memory if usable else Memory(targets | stand_ins)
         self.buffers = list(self._memory.buffers())
         self._copied = self._memory.copied()
 
     def settle(self, tensors: Sequence[int] | None = None) -> None:
+        for at in self._compared if tensors is None else self._compared.keys() & tensors:
+            locks.require_same(*self._compared[at], self.buffers[at])
         for at in self._copied if tensors is None else self._copied.keys() & tensors:
             arrays.fill(self._copied[at], self.buffers[at])
 
@@ -347,10 +371,10 @@ class _Filling:
         said = _sharing_of(theirs) if theirs and theirs != self._theirs else None
         said = said or self._said
         self._flat.take_values(values, self._targets, said)
-        self._root.loaded(self._theirs.origin, self._odd, said.rebound)
+        self._root.loaded(self._theirs, self._odd, said.rebound)
 
     def take_over(self) -> None:
-        """Puts writable copies in the place of read-only arrays, and changes no value.
+        """Puts writable copies in the place of `apply`'s read-only arrays, and changes no value.
 
         A repair writes only some of the blocks, and expects the state to hold the rest.
         """

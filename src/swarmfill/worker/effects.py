@@ -39,6 +39,8 @@ class Pull:
     min_step: int
     intact: bool = False
     """The state is at `min_step`, from which the group can be followed, and may be mostly right."""
+    keeps_seeded: bool = False
+    """The worker has seeded state of its own, so only the replicated state is loaded."""
 
 
 @dataclass(frozen=True)

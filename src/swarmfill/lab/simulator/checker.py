@@ -57,6 +57,7 @@ class Checker:
         self._dissents: dict[events.Dissent, tuple[int, model.Blocks]] = {}
         """The step and the state from which each was made."""
         self._verified: set[str] = set()
+        self._loads: dict[Process, tuple[int, model.Blocks]] = {}
         self._next = Run(world.job, {0: world.job.first_state})
 
     def polled(self, node: Node) -> None:
@@ -115,6 +116,7 @@ class Checker:
         self._on_one_word.pop(worker, None)
         self._silent.pop(worker, None)
         self.truth.pedigrees.loaded(worker, step)
+        self._loads[worker] = step, worker.state
         if not (worker.corrupt or run.knows(step, worker.state)):
             what = f"promise 3: {worker.name} copied a wrong step {step}"
             if self._is_from_another_program(run, step, worker):
@@ -208,6 +210,9 @@ class Checker:
         run = self.runs.get(worker.life.run or b"")
         if not run or worker not in self.truth.copies(run):
             return
+        loaded, held = self._loads.get(worker), (worker.step, worker.state)
+        if loaded in self._wrong and worker.serial in self.truth.authors(run, held):
+            return  # What was verified was wrong, and a flip of the same bit has undone that.
         others = [w for w in self._world.workers.values() if w.state and not w.corrupt]
         if run.has_lost(worker.step, worker.state) and len(others) == 1:
             raise Violation(f"{worker.name} gives up a right copy on {others[0].name}'s word")

@@ -25,6 +25,7 @@ class Holder(Protocol):
 class Process(Holder, Protocol):
     """One worker. `Worker` says what each fact means. The checker sets `corrupt` and `wild`."""
 
+    serial: int
     host: model.Host
     lane: Lane
     life: Life

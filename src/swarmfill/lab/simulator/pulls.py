@@ -24,6 +24,7 @@ from swarmfill.transfer.fetch.whole import Whole
 from swarmfill.transfer.fetch.witness import Witnessing
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.versions import Versions
+from swarmfill.transfer.wire import Runs
 from swarmfill.worker import effects
 
 _REPAIR_DONORS = 8
@@ -224,8 +225,8 @@ class Pulls:
     def _claim(self, part_groups: tuple[int, ...]) -> None:
         self._worker.state_reader.claim(part_groups)
 
-    def _offer(self, step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
+    def _offer(self, step: int, lacking: Runs | None, of: Versions, layout: bytes) -> None:
         if lacking is None:
             self._worker.state_reader.withdraw()
         else:
-            self._worker.state_reader.offer(step, lacking, of)
+            self._worker.state_reader.offer(step, lacking, of, layout)

@@ -18,6 +18,7 @@ from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.read_queue import ReadQueue, Window
 from swarmfill.transfer.serve.step_reader import Damaged, StepReader
 from swarmfill.transfer.versions import Tracker, Versions
+from swarmfill.transfer.wire import Runs
 
 _READ_S = 0.001
 _BRIEF_S, _STAY_S = 0.1, 1.0
@@ -73,7 +74,7 @@ class StateReader:
         return self.tracker.at(step)
 
     def offer(
-        self, step: int, lacking: tuple[tuple[int, int], ...] | None, versions: Versions
+        self, step: int, lacking: Runs | None, versions: Versions, layout: bytes = b""
     ) -> None:
         queue = self._queue
         if step < queue.oldest:
@@ -82,7 +83,8 @@ class StateReader:
             self._end_window()
         self.verified_step = step if lacking is None else None
         self._send(ipc.Published(step, lacking, self._world.timeline.now, 0.0, versions))
-        queue.open(Window(cast(StepReader, _Step(step)), versions))
+        reader = cast(StepReader, _Step(step))
+        queue.open(Window(reader, versions, lacking, layout or versions.layout))
         if not self._memory:
             self._make_pool()
         self._work()

@@ -155,7 +155,8 @@ class Truth:
         if extinct and run.meet((step, state), extinct):
             self._wronged = None if run.is_right(step, state) else extinct
         elif self._is_right(run, step, state):
-            stopped = [each for each in named if each.name in audit_result.against]
+            # A root may be counted after its worker has left, and then nobody stops.
+            stopped = [w for w in named if w.name in audit_result.against and not w.lane.dead]
             if audit_result.sole and (flipped := [each for each in stopped if not each.defect]):
                 what = f"{flipped[0].name} is stopped, and not repaired"
                 wrong = flipped[0].step, flipped[0].state
@@ -179,7 +180,7 @@ class Truth:
         That is so only if every right copy is cut off or paused, no right proven member has given
         anything for the step, and two others have each computed the `wrong` state.
         """
-        if record.audit_result or not record.update or len(self._authors(run, wrong)) < 2:
+        if record.audit_result or not record.update or len(self.authors(run, wrong)) < 2:
             return []
         absent = {view.slots[rank] for rank in bits.ranks(record.update.absent(len(view.slots)))}
         right = [each for each in self.copies(run) if self.has_spoken(view, each)]
@@ -188,7 +189,7 @@ class Truth:
 
     def split(self, run: Run, states: list[tuple[int, model.Blocks]]) -> None:
         """Dissents stop the run only for a fault in others, or for two programs."""
-        if any(len(self._authors(run, state)) == 1 for state in states) and not self.excuses:
+        if any(len(self.authors(run, state)) == 1 for state in states) and not self.excuses:
             raise Violation("one worker's flipped bit has stopped the run")
         if not self.flips:
             raise Violation("dissents have stopped a run in which no state was ever wrong")
@@ -216,7 +217,7 @@ class Truth:
             self._require_two(f"{origin.name}'s wrong state began a run unasked", run, wrong, right)
 
     def _is_faultless(self, run: Run, step: int, state: model.Blocks) -> bool:
-        return run.lost_first(step, state) and not self._authors(run, (step, state))
+        return run.lost_first(step, state) and not self.authors(run, (step, state))
 
     def _has_won(self, run: Run, step: int, state: model.Blocks) -> bool:
         return any(run.meet((step, state), each) for each in self._winners)
@@ -228,10 +229,10 @@ class Truth:
 
         That is taken from the faults that were played, and not from what the workers believe.
         """
-        if right and len(self._authors(run, wrong)) < 2:
+        if right and len(self.authors(run, wrong)) < 2:
             raise Violation(f"{what} on one worker's word, against {right[0].name}'s right state")
 
-    def _authors(self, run: Run, wrong: tuple[int, model.Blocks]) -> set[int]:
+    def authors(self, run: Run, wrong: tuple[int, model.Blocks]) -> set[int]:
         return {serial for serial, state in self.flips if run.meet(state, wrong)}
 
     def copied(self, run: Run, worker: Process, step: int, what: str) -> None:
@@ -364,7 +365,7 @@ class Truth:
         states = [wrong] if wrong else [(each.step, each.state) for each in rivals]
         if states and not self._wronged and all(self._is_checkable(run, s) for s in states):
             self._require_checked(what, wrong is None, speakers, heard, no_rival)
-        program = bool(self._wronged) or any(len(self._authors(run, s)) > 1 for s in states)
+        program = bool(self._wronged) or any(len(self.authors(run, s)) > 1 for s in states)
         claims = ([*map(self.pedigrees.claimed, side)] for side in (rivals, right))
         # The simulator's record must not add to the wrong side.
         program &= independent_votes(*claims) > 1

@@ -225,8 +225,9 @@ class Team:
         }
         if loaded or self._hooked:
             news["constant"] = self._constant_buffers()
-        if loaded:
+        if loaded and self.training.state.took_seeded:
             news["seeded"] = self.training.seeded.copy()
+        if loaded:
             news["first"] = self.training.state.buffers.state_dict()
         return news
 
@@ -240,6 +241,8 @@ class Team:
             self.training.seeded.keep()
 
     def _follow(self, news: dict[str, Any], loaded: bool) -> None:
+        if loaded and "seeded" not in news:  # A further module's load overwrites its statistics.
+            news["seeded"] = self.training.seeded.copy()
         for optimizer, theirs in zip(self._optimizers, news["groups"], strict=True):
             groups = optimizer.param_groups
             groups[len(theirs) :] = []

@@ -35,6 +35,8 @@ from swarmfill.torch.state.upgrading import upgraded
 from swarmfill.torch.state.weights import Weights
 
 _Survey = tuple[tensors.Flat, dict[str, Place]]
+_BY_WORKER = frozenset(("buffers", "extra", "objects", "statistics"))
+"""The entries of a description's seeded state that are the worker's own."""
 
 
 class TorchState:
@@ -136,6 +138,8 @@ class TorchState:
         first = [spec for spec in flat.specs if not spec.name.startswith(others)]
         self._origin = placement.fingerprint([*first, *self._weights.seeded_specs()], {})
         self._own_origin = self._origin
+        self.took_seeded = False
+        """Whether the last load replaced the seeded state. A repair does not."""
 
     def capture(self) -> TensorCapture:
         if self._last and self._last.failure:
@@ -162,6 +166,11 @@ class TorchState:
         with _well_formed():
             lying = tensors.unpack(own)["placement"]
             return tensors.pack({**tensors.unpack(theirs), "placement": lying})
+
+    def without_seeded(self, theirs: bytes) -> bytes:
+        with _well_formed():
+            found = tensors.unpack(theirs)
+            return tensors.pack({key: found[key] for key in found if key not in _BY_WORKER})
 
     def take_seeded(self, theirs: bytes) -> None:
         with _well_formed():
@@ -224,7 +233,8 @@ class TorchState:
             said = Placement.decode(seeded["placement"]) if "placement" in seeded else None
             follows = said is not None and said.origin == self._origin
             self._check_tensors(ours.specs, description.tensors, follows)
-            self._weights.check_seeded(seeded, forms=not follows)
+            if "buffers" in seeded:  # A repair has none.
+                self._weights.check_seeded(seeded, forms=not follows)
             for component in self._components:
                 component.check(theirs[component.name])
             kept = {s.name: ours.tensors[s.name] for s in ours.specs if specs.get(s.name) == s}
@@ -313,8 +323,11 @@ class TorchState:
 
     def _copy_seeded(self) -> dict[str, Any]:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
-        statistics = {name: each.detach().clone() for name, each in self.statistics().items()}
+        statistics = self._copy_statistics()
         return {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
+
+    def _copy_statistics(self) -> dict[str, torch.Tensor]:
+        return {name: each.detach().clone() for name, each in self.statistics().items()}
 
     def statistics(self) -> dict[str, torch.Tensor]:
         """The live tensors of further modules that differ by worker."""
@@ -419,7 +432,8 @@ class TorchState:
         whole: bool,
     ) -> None:
         theirs = tensors.rebuild(description.values, targets.__getitem__, places=said.places)
-        seeded = tensors.unpack(description.seeded)
+        # A further module's load puts constants in the place of its statistics.
+        seeded = {"statistics": self._copy_statistics(), **tensors.unpack(description.seeded)}
         self._record, self._origin = theirs[OWN]["probe"], said.origin
         if theirs[OWN]["began"] not in (self._began, b""):
             self._chosen.log_taken_over(theirs[OWN]["began"])
@@ -433,11 +447,13 @@ class TorchState:
             self._after_values()
 
     def _take_seeded(self, seeded: dict[str, Any]) -> None:
-        self._weights.load_seeded(seeded)
+        self.took_seeded = "buffers" in seeded
+        if self.took_seeded:
+            self._weights.load_seeded(seeded)
         for name, live in self.statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)
-        for component in self._seeded:
+        for component in self._seeded if "objects" in seeded else ():
             component.target.load_state_dict(seeded["objects"][component.name])
 
 

@@ -119,8 +119,8 @@ class Calls(NamedTuple):
     pinned: Callable[[bytes, int, Sequence[str], int], None] = lambda *_: None
     """Is called before the first write, with the run, the step, its likely holders and the size."""
     progressed: Callable[[Progress], object] = lambda _: None
-    offer: Callable[[int, tuple[tuple[int, int], ...] | None, Versions], None] = lambda *_: None
-    """Serves other joiners this step, but for the shards that are lacking. None ends that."""
+    offer: Callable[[int, wire.Runs | None, Versions, bytes], None] = lambda *_: None
+    """Serves other joiners this step, but for a layout's lacking shards. None ends that."""
     claim: Callable[[tuple[int, ...]], None] = lambda _: None
     """Tells other joiners which part groups are on their way here. It alone is called by a tick."""
 

@@ -184,13 +184,15 @@ class Puller:
         on_pinned: OnPinned | None = None,
         on_progress: Callable[[Progress], None] | None = None,
         recheck: bool = True,
+        keeps_seeded: bool = False,
     ) -> Pulled:
         """Loads one step into `state`. With `reuse`, blocks that it already has are not fetched.
 
         Raises `JoinRefused`, `LayoutMismatch` or `CredentialsError`. With `recheck` it hashes the
         state once more as the program sees it, and raises `NotReproducible` if that differs.
+        With `keeps_seeded` it loads only the replicated state.
         """
-        target = StateTarget(state := state_of(state))
+        target = StateTarget(state := state_of(state), keeps_seeded)
         calls = self._calls(on_pinned, on_progress, lambda: target.loading)
         drive = self._start(Whole, target, calls, min_step)
         drive.join.shards = self._shards
@@ -216,10 +218,11 @@ class Puller:
         shunned: frozenset[str],
         on_pinned: OnPinned,
         on_progress: Callable[[Progress], None],
+        keeps_seeded: bool = False,
     ) -> Drive[Rolling]:
         """Starts a pull in parts, whose tasks the caller runs between its updates, until `end`."""
         calls = self._calls(on_pinned, on_progress, state.capture)
-        return self._start(Rolling, StateTarget(state), calls, min_step, shunned)
+        return self._start(Rolling, StateTarget(state, keeps_seeded), calls, min_step, shunned)
 
     def fetch_part(
         self,
@@ -269,11 +272,11 @@ class Puller:
         on_progress: Callable[[Progress], None] | None,
         capture: Callable[[], Any],
     ) -> Calls:
-        def offer(step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
+        def offer(step: int, lacking: wire.Runs | None, of: Versions, layout: bytes) -> None:
             if self._state_reader and lacking is None:
                 self._state_reader.withdraw()
             elif self._state_reader:
-                self._state_reader.publish(step, capture(), lacking, of)
+                self._state_reader.publish(step, capture(), lacking, of, layout)
 
         claim = self._state_reader.claim if self._state_reader else Calls().claim
         return Calls(on_pinned or Calls().pinned, on_progress or Calls().progressed, offer, claim)

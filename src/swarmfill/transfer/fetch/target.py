@@ -12,7 +12,7 @@ from swarmfill.bulk import blocks
 from swarmfill.errors import LayoutMismatch, ProtocolError, SwarmfillError
 from swarmfill.roots import Seals
 from swarmfill.state.arrivals import Mirror, arrivals_of
-from swarmfill.state.layout import Description, Load, State, Tensor, arrangement_of
+from swarmfill.state.layout import Description, Load, State, Tensor, arrangement_of, keeping_seeded
 from swarmfill.state.parts import PartLoad, finish, parts_of
 from swarmfill.state.store import Store, own_store
 from swarmfill.transfer import wire
@@ -71,8 +71,9 @@ class Loading:
 class StateTarget:
     loading: Loading
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, keeps_seeded: bool = False) -> None:
         self._state = state
+        self._keep_seeded = keeping_seeded(state) if keeps_seeded else None
         self._uploader: Uploader | None = None
         self._parts = parts_of(state)
         self._arrivals = arrivals_of(state)
@@ -145,6 +146,7 @@ class StateTarget:
         if isinstance(loading.load, PartLoad):
             try:
                 loading.load.begin(loading.description)
+                self.settle([COMMON])  # `touches` reads it before any update is applied.
             except Exception as error:  # The program's own code may look at what is not there yet.
                 if isinstance(error, SwarmfillError) or shortage.is_shortage(error):
                     raise
@@ -193,7 +195,7 @@ class StateTarget:
         return arrangement_of(self._state.capture())
 
     def is_ruined(self, outline: Outline) -> bool:
-        has_nan = getattr(self._state, "has_seeded_nan", None)
+        has_nan = not self._keep_seeded and getattr(self._state, "has_seeded_nan", None)
         return bool(has_nan and has_nan(lambda: self._read(outline).seeded))
 
     def finish(self, outline: Outline) -> None:
@@ -238,6 +240,8 @@ class StateTarget:
         if not (self._last_read and self._last_read[0] is outline):
             try:
                 description = wire.unpack_description(outline.description, self._guessed)
+                if self._keep_seeded:
+                    description = self._keep_seeded(description)
                 self._last_read = outline, description
             except ProtocolError as error:
                 raise Restart(str(error), frozenset([outline.describer])) from None

@@ -271,12 +271,13 @@ class Whole(Join):
         if wanted and count != len(ledger.given) and self.now - then > _OFFER_S:
             self._offered = self.now, len(ledger.given)
             lacking = runs_of(ledger.drafts[WHOLE].missing)
-            yield from outside(lambda: self._calls.offer(ledger.step, lacking, UNVERSIONED))
+            offer = ledger.step, lacking, UNVERSIONED, ledger.shape.layout
+            yield from outside(lambda: self._calls.offer(*offer))
 
     def _withdraw(self) -> Task[None]:
         if self._offered:
             self._offered = None
-            yield from outside(lambda: self._calls.offer(self._ledger.step, None, UNVERSIONED))
+            yield from outside(lambda: self._calls.offer(self._ledger.step, None, UNVERSIONED, b""))
 
     # Each tick.
 

@@ -20,6 +20,9 @@ class Window:
 
     reader: StepReader
     versions: Versions = UNVERSIONED
+    lacking: tuple[tuple[int, int], ...] | None = None
+    layout: bytes = b""
+    """Of a state that is not whole: the shards that it lacks, and the layout that numbers them."""
     ending: bool = False
     writes: frozenset[int] | None = None
     """Once it is `ending`: the part groups that the update writes, or None for all."""
@@ -35,6 +38,15 @@ class Window:
 
     def has(self, read: ipc.Read) -> bool:
         return read.step <= self.reader.step and (not read.exact or self.version(read) <= read.step)
+
+    def lacks(self, read: ipc.Read) -> bool:
+        """Whether it would copy bytes that are not this step's. An order can be older than the
+        news of what is lacking, since it may wait here for a step to be published."""
+        if self.lacking is None or not (isinstance(read, ipc.Copy) and self.has(read)):
+            return False
+        return read.layout != self.layout or any(
+            start <= shard < stop for start, stop in self.lacking for shard in read.shards
+        )
 
     def spares(self, read: ipc.Read) -> bool:
         """Whether the update leaves alone all that it reads, so that neither has to wait."""
@@ -115,11 +127,13 @@ class ReadQueue:
         return [(read.due, read) for read in self.reads.values() if read.due]
 
     def failed(self) -> list[int]:
-        """The reads that are dropped, or whose step has gone."""
+        """The reads that are dropped, whose step has gone, or whose shards the step lacks."""
         return [
             serial
             for serial, read in self.reads.items()
-            if read.dropped or (read.terms.exact and not read.due and self._has_gone(read.terms))
+            if read.dropped
+            or (read.terms.exact and not read.due and self._has_gone(read.terms))
+            or self._is_lacking(read)
         ]
 
     def next_question(self, kind: type[ipc.Read]) -> tuple[Window, ipc.Read] | None:
@@ -163,6 +177,10 @@ class ReadQueue:
                     done.update(part_groups)
                     wanted[watch] = part_groups
         return wanted
+
+    def _is_lacking(self, read: _Read) -> bool:
+        window = self.snapshot_for(read.terms) or read.due or self.window
+        return window is not None and window.lacks(read.terms)
 
     def _lasts(self, window: Window) -> bool:
         return not self._is_over(window) and (not window.ending or window.reader.step in self.stay)

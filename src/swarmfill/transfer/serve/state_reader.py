@@ -91,10 +91,12 @@ class StateReader:
         capture: Capture,
         lacking: tuple[tuple[int, int], ...] | None = None,
         versions: Versions = UNVERSIONED,
+        layout: bytes = b"",
     ) -> None:
         """The state is at this step, and read-only until `changing` or `withdraw`.
 
-        A worker that is still joining, or is damaged, names the shards that it lacks.
+        A worker that is still joining, or is damaged, names the shards that it lacks. They are
+        numbered as in `layout`, by default that of the `versions`.
         """
         queue = self._queue
         if step < queue.oldest:
@@ -111,9 +113,8 @@ class StateReader:
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            queue.open(
-                Window(StepReader(step, capture, self._layouts, versions, self._guard), versions)
-            )
+            reader = StepReader(step, capture, self._layouts, versions, self._guard)
+            queue.open(Window(reader, versions, lacking, layout or versions.layout))
             self._lock.notify_all()
 
     @contextlib.contextmanager

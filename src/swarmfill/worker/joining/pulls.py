@@ -62,6 +62,7 @@ class Pulls:
                 shunned=shunned,
                 on_pinned=on_pinned,
                 on_progress=progressed,
+                keeps_seeded=pull.keeps_seeded,
             )
             drive.join.keeps_roots = self._versioning.exact
             drive.join.is_suspected = self._setbacks.suspects_apply
@@ -79,6 +80,7 @@ class Pulls:
             on_pinned=on_pinned,
             on_progress=on_progress,
             recheck=False,  # A life compares the state itself, and mends what differs.
+            keeps_seeded=pull.keeps_seeded,
         )
         self._versioning.loaded(pulled.step, pulled.versions)
         return effects.Loaded(pulled.run, pulled.step, pulled.root, pulled.witnesses)

@@ -73,7 +73,8 @@ class Reseeder:
         self._asking: tuple[Puller, Describing] | None = None
         self._last: bytes | None = None
         """The standby's own seeded state, as it was last handed to the program."""
-        self._chosen = False
+        self.is_chosen = False
+        """The program has set the standby's seeded state, so nothing loads a member's over it."""
         self.fetched = b""
         """A proven member's seeded state, if that differs from the standby's own."""
 
@@ -101,7 +102,7 @@ class Reseeder:
     def waiting(self, state: State) -> Iterator[None]:
         """Spans `wait`. A change before it is the program's, and one during it is not kept."""
         if self._last is not None and isinstance(state, Reseedable):
-            self._chosen |= state.copy_seeded() != self._last
+            self.is_chosen |= state.copy_seeded() != self._last
         try:
             yield
         except (SwarmfillError, KeyboardInterrupt):  # The program may call `wait` again.
@@ -110,12 +111,12 @@ class Reseeder:
 
     @property
     def should_load(self) -> bool:
-        return bool(self.fetched) and not self._chosen
+        return bool(self.fetched) and not self.is_chosen
 
     def close(self) -> None:
         """Forgets what was fetched, once the state has been loaded anew or is being trained."""
         self._hang_up()
-        self.fetched, self._last, self._chosen, self._began = b"", None, False, 0.0
+        self.fetched, self._last, self._began = b"", None, 0.0
 
     def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):

@@ -98,7 +98,8 @@ class Joining:
         if standing and standing.needed and life.verification.strikes:
             yield from self._await_donor()
         sources, intact = (trouble.sources, trouble.intact) if trouble else ((), False)
-        loaded = yield effects.Pull(life.run, sources, life.step, intact)
+        keeps_seeded = life.phase is Phase.REPAIRING
+        loaded = yield effects.Pull(life.run, sources, life.step, intact, keeps_seeded)
         life.pulls += 1
         self._require_going(loaded)
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
