@@ -22,7 +22,7 @@ import xxhash
 
 from swarmfill import headroom, shortage
 from swarmfill.errors import JoinRefused
-from swarmfill.state.layout import Capture, State
+from swarmfill.state.layout import Capture, State, keeping_seeded
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
 from swarmfill.transfer.store import store_of
@@ -125,7 +125,8 @@ class _Copy:
             raise
 
     def put_back(self, state: State) -> None:
-        load, read = state.load(self._description), xxhash.xxh3_128()
+        description = keeping_seeded(state)(self._description)
+        load, read = state.load(description), xxhash.xxh3_128()
         store, chunks = store_of(load), _cut(self._whole, CHUNK_BYTES)
         for memory, chunk in zip(self._memory, chunks, strict=False):
             store.write([chunk], [memoryview(memory)])
@@ -137,7 +138,7 @@ class _Copy:
                 store.write([piece], [buffer])
         if read.digest() != self._written.digest():
             raise OSError(errno.EIO, "the disk gave back other bytes")
-        finish(load, self._description)
+        finish(load, description)
 
     def close(self) -> None:
         self._memory.clear()
