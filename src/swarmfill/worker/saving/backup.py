@@ -52,6 +52,7 @@ class Backup:
     def __init__(self) -> None:
         self._wanted = False
         self._copy: _Copy | None = None
+        self._seeded = b""
 
     def keep(self) -> None:
         self.discard()
@@ -61,6 +62,7 @@ class Backup:
         """Makes the copy. With no room it raises `JoinRefused`, so the old state stays on offer."""
         if not self._wanted or self._copy:
             return
+        self._seeded = _seeded_of(state)
         try:
             self._copy = shortage.patiently(
                 lambda: _Copy(state.capture()), shortage.lacks_descriptors
@@ -77,7 +79,7 @@ class Backup:
         wanted = self._wanted
         try:
             if self._copy:
-                self._copy.put_back(state)
+                self._copy.put_back(state, self._seeded == _seeded_of(state) != b"")
         except (OSError, MemoryError) as error:
             log.error("Cannot put this worker's old state back for now: %s.", error)
             return False
@@ -124,8 +126,10 @@ class _Copy:
             self.close()
             raise
 
-    def put_back(self, state: State) -> None:
-        description = keeping_seeded(state)(self._description)
+    def put_back(self, state: State, keeps_seeded: bool) -> None:
+        description = self._description
+        if keeps_seeded:  # A DiLoCo's captured buffers are older than its live ones.
+            description = keeping_seeded(state)(description)
         load, read = state.load(description), xxhash.xxh3_128()
         store, chunks = store_of(load), _cut(self._whole, CHUNK_BYTES)
         for memory, chunk in zip(self._memory, chunks, strict=False):
@@ -163,6 +167,10 @@ def write_out(file: BufferedRandom) -> None:
 def discard_file(file: BufferedRandom) -> None:
     with contextlib.suppress(OSError), file:
         os.ftruncate(file.fileno(), 0)  # A forked data loader may hold it open.
+
+
+def _seeded_of(state: State) -> bytes:
+    return bytes(getattr(state, "copy_seeded", bytes)())
 
 
 def _cut(whole: Range, most_bytes: int) -> Iterator[Range]:
