@@ -54,6 +54,7 @@ def step_scheduler(scheduler: LRScheduler, loss: float) -> None:
         optimizer._opt_called = True
     groups = optimizer.param_groups if optimizer else []
     rates = [group.get("lr") for group in groups]
+    rates = [rate.clone() if torch.is_tensor(rate) else rate for rate in rates]
     cycles = (each for each in phases(scheduler) if isinstance(each, OneCycleLR))
     overruns = {each: max(each.last_epoch + 2 - each.total_steps, 0) for each in cycles}
     for cycle, steps in overruns.items():
@@ -67,6 +68,9 @@ def step_scheduler(scheduler: LRScheduler, loss: float) -> None:
     for group, rate in zip(groups, rates, strict=True):
         if isinstance(rate, int | float) and group["lr"] < 0 <= rate:  # A line goes on through 0.
             group["lr"] = rate
+        elif torch.is_tensor(rate) and torch.is_tensor(new := group["lr"]):
+            with torch.no_grad():  # In place, and with no wait for its device.
+                new.copy_(torch.where((new < 0) & (rate >= 0), rate, new))
 
 
 def phases(scheduler: LRScheduler) -> list[LRScheduler]:
