@@ -28,13 +28,15 @@ def encode_note(inner_step: int, faulty: bool, samples: Sequence[int]) -> bytes:
 
 def decode_notes(data: bytes) -> dict[int, Note]:
     """By inner step. Whatever is around the entries is the program's own."""
-    notes = {}
+    notes: dict[int, Note] = {}
     while (start := data.find(_MARK)) >= 0:
         data = data[start:]
         try:
             _, inner_step, faulty, count = _ENTRY.unpack_from(data)
-            notes[inner_step] = Note(faulty, struct.unpack_from(f"<{count}Q", data, _ENTRY.size))
+            samples = struct.unpack_from(f"<{count}Q", data, _ENTRY.size)
         except struct.error:
             break
+        earlier = notes.get(inner_step, Note(False))
+        notes[inner_step] = Note(earlier.faulty or faulty, earlier.samples + samples)
         data = data[_ENTRY.size + 8 * count :]
     return notes
