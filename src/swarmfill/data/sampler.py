@@ -34,11 +34,13 @@ class Batch(list[int]):
     """The epoch that the batch belongs to, counted from 0."""
     seed = 0
     """A 32-bit seed for the batch's random augmentation. It is the same on every worker."""
+    faults = 0
+    """How often workers have already blamed it."""
 
     def like(self, indices: Sequence[int]) -> Batch:
         """Other indices, with this epoch and seed."""
         batch = Batch(indices)
-        batch.epoch, batch.seed = self.epoch, self.seed
+        batch.epoch, batch.seed, batch.faults = self.epoch, self.seed, self.faults
         return batch
 
 
@@ -252,6 +254,7 @@ class Sampler:
             return Batch()
         indices = Batch(self.order.samples(batch))
         indices.epoch, indices.seed = batch.start // self.length, self.order.seed(batch)
+        indices.faults = len(batch.record.faults)
         return indices
 
     def _name_replaced(self) -> None:

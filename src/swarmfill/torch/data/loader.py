@@ -5,7 +5,9 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
+import math
 import random
 import time
 from collections import deque
@@ -15,20 +17,22 @@ from typing import Any, NamedTuple
 import torch
 from torch.utils.data import DataLoader, default_collate
 
+from swarmfill.data.outages import Reads
 from swarmfill.data.sampler import Batch, Sampler
 from swarmfill.errors import ConfigError
-from swarmfill.torch.data.reading import Probe, Reader, collated
+from swarmfill.torch.data.reading import Partial, Probe, Reader, collated
 
 log = logging.getLogger(__name__)
 
 OUTAGE_S = 300.0
 """How long a data set that has been readable may be unreadable, before that is believed."""
 _CONTROLS = 3
-_PROBES = 64
-_PROBING_S, _SOUND_RUN = 0.25, 6
-"""After so long, so many probes in a row that load are enough. The group waits meanwhile."""
-_USUAL_TIMES, _BY_CHANCE = 3, 2
-"""If so many more samples fail than have so far, the storage is taken to be away."""
+_PROBES, _MOST_PROBES = 64, 256
+"""The second is for when unusually many fail."""
+_PROBING_S, _SOUND_RUN, _MORE_FOR_A_FAULT = 0.25, 6, 3
+"""After so long, so many probes in a row that load are enough, since the group waits meanwhile.
+A batch gets more the nearer it is to being given up."""
+_PARTIAL_PROBES_EVERY_S = 10.0
 _OWN_OPTIONS = {"batch_sampler", "batch_size", "drop_last", "in_order", "sampler", "shuffle"}
 
 
@@ -49,11 +53,9 @@ class Seen:
 
     dataset: Any = None
     last_read: Batch | None = None
-    tried: int = 0
-    bad: int = 0
-    """How many samples it has been given, and how many of them were unreadable."""
-    least_bad_share: float = 0.0
-    """What was still unreadable after the longest wait, and so is the data's own fault."""
+    reads: Reads = dataclasses.field(default_factory=Reads)
+    in_ruins: bool = False
+    """A whole wait has not helped, and no fresh batch has loaded since."""
 
     def turn_to(self, dataset: Any) -> None:
         if dataset is not self.dataset:
@@ -90,7 +92,7 @@ class Loader:
         self._loader = self._new_loader()
         self._seen = seen or Seen()
         self._seen.turn_to(dataset)
-        self._dice = random.Random(0)
+        self._probed_at = -math.inf
 
     def load(self, rank: int, size: int, inner_step: int) -> Any:
         """The collated batch of `Sampler.batch`, which must not be empty, or `Unreadable`."""
@@ -100,42 +102,74 @@ class Loader:
         loaded = self._next(None if foreseen else map(self._own, self._sampler.forecast(*place)))
         if isinstance(loaded, _Failure):
             log.warning("Loading failed, and is tried again: %s", _said(loaded.error))
+            self._seen.reads.of_group = self._sampler.skipped, self._sampler.first_open()
             loaded = self._load_again(batch)
-        if not isinstance(loaded, Unreadable):
-            self._seen.last_read = batch
-            self._seen.tried += len(batch)
+        elif not isinstance(loaded, Partial):
+            self._seen.in_ruins = False
+        elif self._may_be_outage(batch, loaded.missing):
+            loaded = self._load_again(batch, is_noted=True)
+            self._probed_at = time.monotonic()
+        if isinstance(loaded, Unreadable):
+            return loaded
+        self._seen.last_read = batch
+        if isinstance(loaded, Partial):
+            log.warning("The data set gave None for samples %s.", list(loaded.missing))
+            return loaded.collated
+        self._seen.reads.note(len(batch), failed=False)
         return loaded
 
     def reload(self, batch: Batch) -> Any:
         """A batch that was loaded before, or None if it fails now."""
         loaded = self._alone(batch)
+        if isinstance(loaded, Partial):
+            return loaded.collated
         return None if isinstance(loaded, _Failure) else loaded
 
-    def _load_again(self, batch: Batch) -> Any:
+    def _may_be_outage(self, batch: Batch, missing: Sequence[int]) -> bool:
+        """Some programs drop a few samples from most batches, so not every such batch is probed."""
+        reads = self._seen.reads
+        reads.of_group = 0, 0  # The group keeps no count of those.
+        for failed, run in itertools.groupby(batch, set(missing).__contains__):
+            reads.note(len(list(run)), failed and not self._seen.in_ruins)
+        return reads.show_outage or time.monotonic() - self._probed_at > _PARTIAL_PROBES_EVERY_S
+
+    def _load_again(self, batch: Batch, is_noted: bool = False) -> Any:
         """With no prefetching, since a process may have died on a later batch."""
-        give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._seen.last_read else 0), 0.1
+        seen, reads = self._seen, self._seen.reads
+        failures_before = reads.failures
+        if not (is_noted or batch.faults or seen.in_ruins):  # The last two were bound to fail.
+            reads.note(len(batch), failed=True)
+        give_up_at, pause_s = time.monotonic() + OUTAGE_S, 0.1
+        dice, probed = random.Random(f"{batch.seed} {batch.faults}"), list[bool]()
         while True:
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
-            fails = self._probe(batch) if works and self._seen.last_read else []
-            many_fail = self._excess(fails) > _BY_CHANCE
-            if not isinstance(loaded := self._alone(batch), _Failure):
+            probed += self._probe(batch, dice) if works or not seen.last_read else []
+            if not isinstance(loaded := self._alone(batch), _Failure | Partial):
+                reads.outage_ended(failures_before)
                 return loaded
-            bad = [index for index in batch if self._fails(batch.like([index]))]
-            works = works and (time.monotonic() >= give_up_at or not many_fail)
-            if works or (not self._seen.last_read and 0 < len(bad) < len(batch)):
-                log.warning("Cannot load samples %s: %s", bad or batch, _said(loaded.error))
-                self._seen.tried, self._seen.bad = (
-                    self._seen.tried + len(batch),
-                    self._seen.bad + max(len(bad), 1),
-                )
-                if many_fail:
-                    self._seen.least_bad_share = sum(fails) / len(fails)
-                return Unreadable(bad)
-            if time.monotonic() >= give_up_at:
-                raise loaded.error
-            log.warning("The data cannot be read, so this worker waits: %s", _said(loaded.error))
+            error, verdict = self._verdict(batch, loaded)
+            bad = verdict.missing if isinstance(verdict, Partial) else verdict.samples
+            works = works or (not seen.last_read and 0 < len(bad) < len(batch))
+            has_waited = time.monotonic() >= give_up_at
+            if works and has_waited:
+                reads.failures_lasted(sum(probed) / max(len(probed), 1))
+                seen.in_ruins = True
+            if works and not reads.show_outage:
+                log.warning("Cannot load samples %s: %s", bad or batch, _said(error))
+                return verdict
+            if has_waited or not (works or seen.last_read):
+                raise error
+            log.warning("The data cannot be read, so this worker waits: %s", _said(error))
             time.sleep(pause_s := min(2 * pause_s, 10.0))
+
+    def _verdict(
+        self, batch: Batch, loaded: _Failure | Partial
+    ) -> tuple[Exception, Unreadable | Partial]:
+        """What went wrong, and what becomes of the batch unless the storage is away."""
+        if isinstance(loaded, Partial):
+            return LookupError("the data set gave None"), loaded
+        return loaded.error, Unreadable([at for at in batch if self._fails(batch.like([at]))])
 
     def _reads_others(self, batch: Batch) -> bool:
         """Otherwise the fault is the program's or the storage's, and no sample may be blamed."""
@@ -144,30 +178,26 @@ class Loader:
         controls += (dice.sample(range(length), len(batch)) for _ in range(_CONTROLS))
         return not all(self._fails(batch.like(indices)) for indices in controls)
 
-    @property
-    def _bad_share(self) -> float:
-        return max((self._seen.bad + 1) / (self._seen.tried + 1), self._seen.least_bad_share)
-
-    def _probe(self, batch: Batch) -> list[bool]:
+    def _probe(self, batch: Batch, dice: random.Random) -> list[bool]:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
-        draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
-        fails: list[bool] = []
-        spent_s = {False: 0.0, True: 0.0}
+        reads, length = self._seen.reads, self._sampler.length
         # A `collate_fn` may refuse a single sample, which says nothing about the storage.
         last = self._seen.last_read
         collates = last is not None and not self._fails(last.like(last[:1]))
+        waits, run = reads.show_outage, _SOUND_RUN + _MORE_FOR_A_FAULT * batch.faults
+        fails, hurry_at = list[bool](), time.monotonic() + _PROBING_S
+        draws = dice.sample(range(length), min(_MOST_PROBES, length))
         for index in (each for each in draws if each not in batch):
-            began = time.monotonic()
             fails.append(self._fails(Probe(batch.like([index]), collates)))
-            spent_s[fails[-1]] += time.monotonic() - began
-            # Unusually many reads that time out are no reason to believe the cached ones sooner.
-            counted_s = spent_s[False] + (spent_s[True] if self._excess(fails) <= 0 else 0.0)
-            if counted_s > _PROBING_S and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
+            is_enough = len(fails) >= _PROBES or time.monotonic() > hurry_at
+            if not waits:  # Once a wait has begun, no lucky draw ends it.
+                reads.note(1, fails[-1])
+                is_calm = len(fails) >= _PROBES or fails[-run:] == [False] * run
+                is_enough = is_enough and is_calm and not reads.are_suspicious
+                is_enough |= fails[-1] and reads.show_outage
+            if is_enough:
                 break
         return fails
-
-    def _excess(self, fails: list[bool]) -> float:
-        return sum(fails) - _USUAL_TIMES * self._bad_share * len(fails)
 
     def _fails(self, batch: Batch | Probe) -> bool:
         return isinstance(self._alone(batch), _Failure)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import random
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,6 +20,13 @@ class Probe(NamedTuple):
     batch: Batch
     collates: bool
     """Whether `collate_fn` runs too, since that may be what opens the files."""
+
+
+class Partial(NamedTuple):
+    """A batch that `collate_fn` has made although the data set gave None for some samples."""
+
+    collated: Any
+    missing: Sequence[int]
 
 
 class Reader(Dataset[Any]):
@@ -54,9 +61,12 @@ class Reader(Dataset[Any]):
                 samples = read_many(list(batch))
             else:
                 samples = [dataset[index] for index in batch]
+            listed = samples if isinstance(samples, list) else ()
+            missing = [index for index, each in zip(batch, listed, strict=False) if each is None]
             if not isinstance(request, Probe):
-                return self._collate(samples)
-            if isinstance(samples, list) and any(each is None for each in samples):
+                whole = self._collate(samples)
+                return Partial(whole, missing) if missing else whole
+            if missing:
                 raise LookupError(f"the data set gave None for sample {batch[0]}")
             return self._collate(samples) if request.collates else None
 

@@ -1,0 +1,94 @@
+"""Tells an outage of the storage from bad samples, by how suddenly reads have begun to fail."""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+
+_REMEMBERED = 64
+_MARGIN = 2
+"""So many times the share that has failed so far still counts as usual."""
+_LEAST_SHARE, _MOST_SHARE = 1e-4, 0.1
+"""The bounds of the usual share. More than that is believed only after a whole wait."""
+_SUSPICIOUS, _SUDDEN = 1.0, 9.0
+"""Natural logarithms of likelihood ratios."""
+
+_Tally = tuple[int, int]
+"""How many reads have failed, and of how many."""
+
+
+class Reads:
+    """One worker's reads of a data set, pooled over its batches and probes.
+
+    Each recent failure is taken in turn as the start of an outage, and the reads since then are
+    compared with those before. So failures that come in an outage never make it look usual.
+    """
+
+    def __init__(self) -> None:
+        self._count = self._failures = 0
+        self._failed_at: deque[int] = deque(maxlen=_REMEMBERED)
+        self.of_group = 0, 0
+        """How many samples the run has given up, and has been through. A newcomer goes by them."""
+        self._lasting_share = 0.0
+
+    def note(self, samples: int, failed: bool) -> None:
+        """A batch is one failure, however many samples fail, since they may share a file."""
+        self._count += samples
+        if failed:
+            self._failures += 1
+            self._failed_at.append(self._count)
+
+    @property
+    def are_suspicious(self) -> bool:
+        return max(self._evidence(), default=0) > _SUSPICIOUS
+
+    @property
+    def show_outage(self) -> bool:
+        return max(self._evidence(), default=0) > _SUDDEN
+
+    @property
+    def failures(self) -> int:
+        return self._failures
+
+    def outage_ended(self, failures_before: int) -> None:
+        """A failed batch has loaded after all, so those failures say nothing about the data."""
+        least = max(evidence := self._evidence(), default=0) / 2
+        starts = (count for count, each in enumerate(evidence, 1) if each > max(least, _SUSPICIOUS))
+        self._failures = min(failures_before, self._failures - max(starts, default=0))
+        self._failed_at.clear()
+
+    def failures_lasted(self, share: float) -> None:
+        """This share has failed all through the longest wait, and so is the data's own fault."""
+        self._lasting_share = max(self._lasting_share, share)
+        self._failed_at.clear()
+
+    def _evidence(self) -> list[float]:
+        """For each recent failure, the latest first, the evidence that it began an outage."""
+        skipped, settled = self.of_group
+        found = []
+        for later, start in enumerate(reversed(self._failed_at)):
+            before = skipped + self._failures - later - 1, max(settled, start)
+            found.append(_rise(before, (later, self._count - start), self._lasting_share))
+        return found
+
+
+def _rise(before: _Tally, since: _Tally, lasting_share: float) -> float:
+    """A share counts as risen if it is far above the earlier one, and too far for both to be draws
+    from one share. It also does if it is larger than any data set's is taken to be."""
+    least = max(_LEAST_SHARE, _MARGIN * lasting_share)
+    far_above = _excess(since, max(_MARGIN * (before[0] + 1) / before[1], least))
+    if far_above:
+        pooled = (before[0] + since[0]) / (before[1] + since[1])
+        far_above = min(far_above, _log_ratio(before, pooled) + _log_ratio(since, pooled))
+    return max(far_above, _excess(since, max(_MOST_SHARE, least)))
+
+
+def _excess(tally: _Tally, share: float) -> float:
+    return _log_ratio(tally, share) if tally[0] > share * tally[1] else 0.0
+
+
+def _log_ratio(tally: _Tally, share: float) -> float:
+    """How much likelier the tally is at its own share of failures than at that one."""
+    failed, count = tally
+    outcomes = (failed, share), (count - failed, 1 - share)
+    return sum(seen * math.log(seen / (count * chance)) for seen, chance in outcomes if seen)

@@ -1,0 +1,18 @@
+"""Open bugs in telling an outage from bad samples."""
+
+import pytest
+
+from swarmfill import Sampler
+from tests.torch.data.storage import Storage, train
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/first-failures-of-an-outage.md"
+)
+def test_an_outage_of_one_small_file_costs_no_sample_at_all(monkeypatch):
+    storage = Storage(monkeypatch)
+    sampler = Sampler(len(storage), 8, shuffle=False)
+    sampler.state["next"] = 80_000
+    storage.go_away(lambda index: 80_040 <= index < 80_440)
+    train(sampler, storage, 200)
+    assert sampler.skipped == 0
