@@ -5,10 +5,11 @@
 # Two jobs of this name never run at once.
 #SBATCH --dependency=singleton
 set -euo pipefail
-trap : TERM  # The workers are saving, and would be killed if this shell ended.
 
 address_of() {
-  echo "$(sinfo --noheader --Node --nodes="$1" --format=%o | sed -n 1p):${PORT:-7400}"
+  local host  # Without --all, sinfo leaves out hidden partitions.
+  host=$(sinfo --all --noheader --Node --nodes="$1" --format=%o | sed -n 1p)
+  echo "${host:?sinfo has no address for $1}:${PORT:-7400}"
 }
 
 worker() {
@@ -27,16 +28,27 @@ worker() {
 }
 
 # Slurm has ended the earlier workers on every node that it can reach. Any other node of an earlier
-# start may still be training, so it stays on the list, and nothing is restored until it answers.
-# If such a node is gone for good, delete its lines from the file nodes-used, and requeue the job.
+# start may still be training, so no worker starts until Slurm has reached it too.
+# If such a node is gone for good, delete its lines from the file nodes-used.
 ours=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
-silent=$(sinfo --noheader --Node --dead --format=%N)
 echo "$ours" >>nodes-used
+said=
+while true; do
+  silent=$(sinfo --all --noheader --Node --dead --format=%N | sort --unique)
+  silent=$(grep --line-regexp --fixed-strings --file=nodes-used <<<"$silent" || true)
+  [[ $silent ]] || break
+  [[ $silent == "$said" ]] || echo "Waiting for ${silent//$'\n'/, }, which may still hold the run." >&2
+  said=$silent
+  sleep 10
+done
 SWARMFILL_NEIGHBORS=
-for node in $ours $(grep --line-regexp --fixed-strings --file=nodes-used <<<"$silent" || true); do
+for node in $ours; do
   SWARMFILL_NEIGHBORS+="$(address_of "$node") "
 done
 
-export SWARMFILL_NEIGHBORS SWARMFILL_FOUNDER_WAIT_S=30
+export PATH SWARMFILL_NEIGHBORS SWARMFILL_FOUNDER_WAIT_S=30
 export -f address_of worker
-srun --label --no-kill --kill-on-bad-exit=0 --wait=0 bash -c 'worker "$@"' worker "$@"
+trap : TERM  # The workers are saving, and would be killed if this shell ended.
+# srun kills them on a TERM of its own, which `scancel --full` sends to this shell's process group.
+setsid --wait srun --export=ALL --label --no-kill --kill-on-bad-exit=0 --wait=0 \
+  "$BASH" -c 'worker "$@"' worker "$@"
