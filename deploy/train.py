@@ -2,14 +2,13 @@
 
 A worker joins the run, unless the file `found` is in its working directory. It then deletes that
 file and founds, so whatever restarts it never starts a second history. It restores the checkpoint,
-unless that file says `new`.
+unless that file says `new`. Beside a live run, it deletes the file and joins.
 """
 
 import argparse
 import contextlib
 import logging
 import math
-import os
 import signal
 import sys
 import threading
@@ -21,6 +20,7 @@ from swarmfill.checkpoint import destinations, read_with
 from swarmfill.checkpoint.file_format import NoCheckpoint
 from swarmfill.checkpoint.locations import Url, locate
 from swarmfill.errors import StorageFailed
+from swarmfill.net import files
 
 FOUND = Path("found")
 log = logging.getLogger("train")
@@ -40,6 +40,8 @@ def checkpoints(path: Path) -> list[str]:
 
 def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
     destinations.check(locate(path := options.checkpoint))
+    if FOUND.exists() and not swarmfill.should_found(config, options.closed):
+        use_up_found()
     if not FOUND.exists():
         return "restore" if options.closed and swarmfill.should_restore(config, path) else "join"
     saved = checkpoints(path)
@@ -64,8 +66,7 @@ def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
 
 def use_up_found() -> None:
     FOUND.unlink(missing_ok=True)
-    os.fsync(folder := os.open(".", os.O_RDONLY))  # Or a power cut could bring it back.
-    os.close(folder)
+    files.sync(FOUND.parent)  # Or a power cut could bring it back.
 
 
 def train(options: argparse.Namespace) -> None:

@@ -23,7 +23,7 @@ from swarmfill.transfer import Progress
 from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.api import Standby, Worker, found, join, prepare, restore, standby
 from swarmfill.worker.joining.preparation import Preparation
-from swarmfill.worker.restarting import should_restore
+from swarmfill.worker.restarting import should_found, should_restore
 
 __all__ = [
     "AddressUnavailable",
@@ -53,6 +53,7 @@ __all__ = [
     "join",
     "prepare",
     "restore",
+    "should_found",
     "should_restore",
     "standby",
 ]

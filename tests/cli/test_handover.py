@@ -22,10 +22,10 @@ from swarmfill.group.events import Handover
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import wire
-from swarmfill.ops.election import Election
-from swarmfill.ops.handover import Note, read_note, write_note
-from swarmfill.worker.saving.handover import Ways, resume
+from swarmfill.ops import notes, wire
+from swarmfill.ops.notes import Note
+from swarmfill.ops.voting import Voter
+from swarmfill.worker.saving.resuming import Ways, enter
 from tests.cli.site import eventually
 from tests.ports import free_address
 
@@ -166,11 +166,11 @@ def test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another(r
     run.logged(other, "trains with 2")
     run.kill(heir, other)
     note = run.folder / other / f"kept/worker-{other}/handover.json"
-    note.write_text(json.dumps(json.loads(note.read_text()) | {"pending": True}))
+    note.write_text(json.dumps(json.loads(note.read_text()) | {"pending": True, "used": False}))
     start(run, other)
     run.logged(other, "Going on from the handover")
     start(run, lost, founder_wait_s="2")
-    assert run.logged(lost, "entered:|1 more of the old run's workers")[0] != "entered:"
+    assert run.logged(lost, "entered:|NoRunFound")[0] != "entered:"
 
 
 def start_voters(site):
@@ -192,7 +192,7 @@ def test_a_member_that_never_heard_of_it_is_not_recovered_against_its_signs(run,
     run.kill("a", "b")
     await_stop(run, "c")
     (folder := run.folder / "kept/worker-a").mkdir(parents=True)
-    write_note(folder, Note("copy", old, 99, "a", (), 3, 8, "mean", trained=True))
+    notes.begin(folder, Note("copy", old, 99, "a", (), 3, 8, "mean", trained=True))
     (settings := run.folder / "worker.toml").write_text('handover_folder = "kept"')
     assert "has been handed over" in run.run("recover", "c", "-y", f"--config={settings}").output
     run.python = next_release
@@ -232,11 +232,11 @@ def test_a_worker_that_could_not_save_is_named_and_nothing_stops(run):
 
 
 def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run):
-    (obstacle := run.folder / "c/kept/worker-c/handover.json.partial").mkdir(parents=True)
-    start(run, *NAMES)
-    run.logged("a", "trains with 3")
+    request = wire.HandOver(start_voters(run), Handover(("a",), 0, 0))
     assert "nobody is not a member" in run.run("handover", "a", "--founder=nobody").output
-    assert run.run("handover", "a", "--yes").exit_code == 0
+    (obstacle := run.folder / "c/kept/worker-c/lock").mkdir()  # Just after the command's check.
+    operator = Credentials.load(run.folder / "operator")
+    asyncio.run(wire.ask(run.addresses["a"], operator, request, wire.Ended, 600))
     run.logged("c", "cannot save its state")
     assert run.jobs["c"].poll() is None
     obstacle.rmdir()
@@ -280,7 +280,7 @@ def test_no_worker_joins_a_run_that_has_not_gone_on_from_the_handover(tmp_path, 
     step = pair.step + 5 if kind == "unrelated" else 0
     if kind == "earlier":
         note = json.loads(next(tmp_path.glob("kept/*/handover.json")).read_text())
-        ancestry.note_held(bytes.fromhex(note["run"]), step)
+        ancestry.note_held(ancestry.Ancestor(bytes.fromhex(note["run"]), step))
     stray = dataclasses.replace(pair.founder, handover_folder=None)
     with swarmfill.found(pair.state(), id, stray, step=step):
         while "not from this handover" not in caplog.text:
@@ -346,9 +346,12 @@ def test_a_vote_that_a_founder_may_have_used_is_not_given_again(tmp_path):
         raise ConnectionError
 
     with ThreadPoolExecutor() as pool:
-        voting = pool.submit(resume, voter, Ways(lambda *_: None, None, fail))
+        voting = pool.submit(enter, voter, Ways(None, lambda *_: None, None, fail))
         with swarmfill.join(pair.state(), id, founder), pytest.raises(ConnectionError):
             voting.result()
+    for note in tmp_path.glob("kept/*/handover.json"):  # The founder's folder is out of reach too.
+        if json.loads(note.read_text())["used"]:
+            note.unlink()
     take_over(pair, shares_folder=False)
     with pytest.raises(swarmfill.JoinRefused, match="take-over --force"):
         swarmfill.join(pair.state(), id, pair.other).close()
@@ -356,11 +359,11 @@ def test_a_vote_that_a_founder_may_have_used_is_not_given_again(tmp_path):
 
 def test_a_worker_votes_for_one_founder_only_even_after_a_restart(tmp_path):
     credentials = Credentials.load(throwaway_run(tmp_path, ["c"])["c"])
-    write_note(tmp_path, Note("copy", "run", 9, "a", (), 3, 8, "mean", trained=True))
+    notes.begin(tmp_path, Note("copy", "ab", 9, "a", (), 3, 8, "mean", trained=True))
 
     def votes_for(name, term):
-        election = Election(tmp_path, read_note(tmp_path), [], credentials)
-        return election._hear(wire.Candidate("run", name, term))
+        voter = Voter(tmp_path, notes.read(tmp_path), credentials, has_copy=True)
+        return voter.backs(wire.Candidate("ab", name, term))
 
     assert [votes_for("a", 0), votes_for("b", 1), votes_for("a", 2)] == [True, False, True]
 
@@ -377,6 +380,8 @@ def test_a_lost_founder_does_not_found_while_the_next_run_is_down(tmp_path, shar
 def test_a_lost_founder_yields_to_a_next_run_that_has_lost_its_majority(tmp_path, monkeypatch):
     async def stopped(*arguments, ask=wire.ask, replace=msgspec.structs.replace):
         status = await ask(*arguments[:4], 120)
+        if not isinstance(status, wire.Status):
+            return status
         return replace(status, group=replace(status.group, stall_cause="majority"))
 
     lost = take_over(pair := Pair(tmp_path), shares_folder=False)

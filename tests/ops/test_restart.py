@@ -13,9 +13,9 @@ import pytest
 
 import swarmfill
 from swarmfill.checkpoint import ancestry
-from swarmfill.ops import handover, restart
+from swarmfill.descent import continuing
+from swarmfill.ops import choosing, looking, notes, restart
 from swarmfill.ops.wire import Empty, Saved
-from swarmfill.worker import restarting
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
@@ -24,7 +24,8 @@ from tests.ops.statuses import report_of, status_of
 from tests.ports import free_address
 
 LIVE = status_of(report_of("x"))
-STOPPED = status_of(report_of("x"), stalled="no majority", stall_cause="majority")
+STOPPED = status_of(report_of("x"), stalled="no majority", stall_cause="majority", step=10)
+BEHIND = status_of(report_of("x"), stalled="no majority", stall_cause="majority", step=9)
 OWN = Empty("a", 1, "list", Saved(b"run", 10, 100), True, False)
 
 
@@ -37,6 +38,7 @@ def other(**changes):
     [
         (None, None, "b may still hold"),
         (STOPPED, None, "swarmfill recover"),
+        (BEHIND, None, "a has step 10 in its checkpoint. Restart that worker"),
         (other(neighbors="another"), None, "other neighbors"),
         (other(saved=None), 1, "a is to restore"),
         (other(saved=Saved(b"run", 11, 0)), 0, "b is to restore"),
@@ -48,12 +50,12 @@ def other(**changes):
     ],
 )
 def test_the_decision(answer, restorer, reason):
-    decision = restart.decide({"a": OWN, "b": answer}, OWN)
-    assert decision.restorer == restorer and reason in decision.reason
+    decision = choosing.decide({"a": OWN, "b": answer}, OWN)
+    assert (decision.chosen and decision.chosen.by.life) == restorer and reason in decision.reason
 
 
 def test_a_machine_that_is_not_listed_restores_nothing():
-    assert restart.decide({"b": other()}, OWN).restorer is None
+    assert choosing.decide({"b": other()}, OWN).chosen is None
 
 
 def test_an_empty_list_is_refused(run):
@@ -76,8 +78,9 @@ def test_no_checkpoint_is_restored_over_a_handovers_copy(run, tmp_path):
     config = run.config("a", address := free_address())
     config = dataclasses.replace(config, listen=address, handover_folder=tmp_path)
     assert swarmfill.should_restore(config, run.file)
-    (folder := handover.folder_of(config, "a")).mkdir()
-    handover.write_note(folder, handover.Note("file", "ab", 9, "a", (), 1, 1.0, "mean", True))
+    (folder := notes.folder_of(config, "a")).mkdir()
+    shutil.copy(run.file, folder / "file")
+    notes.begin(folder, notes.Note("file", "ab", 9, "a", (), 1, 1.0, "mean", True))
     assert not swarmfill.should_restore(config, run.file)
 
 
@@ -90,12 +93,12 @@ def alone(run, tmp_path, monkeypatch):
     """The settings of a closed list of one."""
 
     async def once(waiter, round=restart.Waiter.round):
-        if (outcome := await round(waiter)) is None:
+        if (outcome := await round(waiter)) is None and not (waiter._unread or waiter._reading):
             raise StillWaiting(waiter._reason)
         return outcome
 
     monkeypatch.setattr(restart.Waiter, "round", once)
-    monkeypatch.setattr(restart, "_PATIENCE_S", 60)
+    monkeypatch.setattr(looking, "PATIENCE_S", 60)
     config = run.config("a", address := free_address())
     return dataclasses.replace(config, listen=address, handover_folder=tmp_path)
 
@@ -122,7 +125,7 @@ def test_nothing_is_restored_while_another_machine_cannot_read_its_checkpoint(
         file.symlink_to("own" if fault == "read" else "unmounted/own")
     for name, place in ("a", run.file), ("b", file):
         threading.Thread(target=wait, args=(name, place), daemon=True).start()
-    with caplog.at_level(logging.DEBUG, restart.log.name):  # Each refusal by `b` is logged.
+    with caplog.at_level(logging.DEBUG, looking.log.name):  # Each refusal by `b` is logged.
         eventually(lambda: outcomes or caplog.text.count("waits: it cannot read") > 3)
     newer.replace(file)
     assert eventually(lambda: outcomes) == {"b": True}
@@ -140,12 +143,13 @@ def test_a_missing_file_and_an_empty_bucket_hold_no_checkpoint(run, alone, bucke
 def test_a_run_that_is_lost_just_after_a_handover_does_not_go_back_before_it(run, alone):
     with run.found("a") as worker:
         worker.save(run.file)
-    (folder := handover.folder_of(alone, "a")).mkdir()
+    (folder := notes.folder_of(alone, "a")).mkdir()
     with swarmfill.found({}, id, run.config("a"), step=9) as worker:
         worker.save(folder / "copy")
-    handover.write_note(folder, handover.Note("copy", "ab", 9, "a", (), 1, 1, "mean", True, False))
-    with pytest.raises(StillWaiting, match="only a has the newest"):
-        swarmfill.should_restore(alone, run.file)
+    notes.begin(folder, notes.Note("copy", "ab", 9, "a", (), 1, 1, "mean", True, False))
+    assert not swarmfill.should_restore(alone, run.file)
+    with swarmfill.join({}, id, alone) as worker:
+        assert worker.step == 9
     shutil.copy(folder / "copy", run.file)
     assert swarmfill.should_restore(alone, run.file)
     run.file.unlink()
@@ -168,11 +172,11 @@ def test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run(run, tmp_path,
 
     with run.found("a") as worker:
         old = worker._engine.life.run
-    ancestry.note_held(old, 20)
+    ancestry.note_held(ancestry.Ancestor(old, 20))
     with swarmfill.found({}, id, run.config("b"), step=20) as worker:
         worker.save(tmp_path / f"{holder}.safetensors")
     (folder := tmp_path / "worker-a").mkdir()
-    handover.write_note(folder, handover.Note("copy", old.hex(), 9, "b", (), 2, 1, "mean", True))
+    notes.begin(folder, notes.Note("copy", old.hex(), 9, "b", (), 2, 1, "mean", True))
     addresses, restored, restorers = {n: free_address() for n in "ab"}, threading.Event(), []
     threads = [threading.Thread(target=wait, args=name, daemon=True) for name in "ab"]
     for each in threads:
@@ -183,10 +187,11 @@ def test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run(run, tmp_path,
     assert [each.listen for each in restorers] == [addresses[holder]]
 
 
-def test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover(monkeypatch):
-    files = {"saved": Saved(b"formerlyfamily", 5, 900), "copy": Saved(b"recentlyfamily", 9, 1)}
-    monkeypatch.setattr(restarting, "_saved", files.get)
-    assert restarting._holdings("saved", "copy") == (files["copy"], "copy")
+def test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover():
+    saved = Saved(b"formerlyfamily", 5, 900)
+    copy = Saved(b"recentlyfamily", 9, 1, continuing(saved), role="copy")
+    own = msgspec.structs.replace(OWN, saved=saved, others=(copy,))
+    assert choosing.decide({"a": own}, own).chosen.state.step == 9
 
 
 async def story(seed):
@@ -209,11 +214,13 @@ async def story(seed):
         nonlocal forks, restores
         for _ in range(12):
             saved = Saved(b"run", dice.randrange(1 << 30), 0)
-            config, credentials = SimpleNamespace(neighbors="abc"), SimpleNamespace(name=name)
+            config, valid = SimpleNamespace(neighbors="abc"), SimpleNamespace(expires_at_s=1e12)
+            credentials = SimpleNamespace(name=name, check=bool, identity=valid)
             machines[name] = waiter = Waiter(config, credentials, None, True)
-            waiter._holdings, waiter._has_read = restart.Holdings(saved), True
+            waiter._states, waiter._has_read = [saved], True
             while (outcome := await waiter.round()) is None and dice.random() < 0.4:
                 pass
+            outcome = outcome and bool(outcome.chosen)
             exists = any(each is LIVE for each in machines.values())
             forks, restores = forks + bool(outcome and exists), restores + bool(outcome)
             machines[name] = LIVE if outcome or (outcome is False and exists) else None

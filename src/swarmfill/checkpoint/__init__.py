@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import glob
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from swarmfill.checkpoint.bucket.download import Download
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
+from swarmfill.descent import Origin
 from swarmfill.errors import SwarmfillError
 from swarmfill.net import revocation
 from swarmfill.state import condition, restoring
@@ -48,8 +50,7 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
                 f"{path} was written to while it was restored. The state may be a mixture: do not "
                 "train on it. Restore it again once the writer has finished."
             )
-        revocation.restored.update(contents.revocations, found.revoked_beside)
-        ancestry.note_held(contents.run, contents.step)
+        _remember(found)
         return contents.step
 
     return _using(locate(path), "restore", load)
@@ -70,14 +71,29 @@ def read_with(
 class _Found(NamedTuple):
     contents: form.Contents
     tensors: Sequence[Content]
-    revoked_beside: Iterable[revocation.Revocation]
+    beside: Iterable[form.Contents]
     has_changed: Callable[[], bool] = lambda: False
+    named_at_s: float = 0.0
+
+
+def _remember(found: _Found) -> None:
+    """Going back to an earlier file must not undo the later ones' revocations. Each is signed."""
+    own, runs, chosen_at_s = found.contents, dict[Origin, None](), found.named_at_s
+    revocation.restored.update(own.revocations)
+    for each in found.beside:
+        revocation.restored.update(each.revocations)
+        runs[Origin(each.run, each.descent)] = None
+        if each.run == own.run and each.step > own.step:
+            chosen_at_s = math.inf
+    position = own.run, own.step, own.descent, own.time_ms
+    ancestry.note_held(ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True))
 
 
 def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:
     if isinstance(place, Path):
         stored, contents, views = _open(place, purpose)
-        return use(_Found(contents, views, _revoked_beside(place), stored.has_changed))
+        named_at_s = stored.stat.st_ctime
+        return use(_Found(contents, views, _beside(place), stored.has_changed, named_at_s))
     with contextlib.closing(Download(place, purpose)) as download:
         for _ in range(_TRIES - 1):
             with contextlib.suppress(Superseded):
@@ -85,13 +101,12 @@ def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:
         return use(_Found(*download.find()))
 
 
-def _revoked_beside(path: Path) -> Iterator[revocation.Revocation]:
-    """Going back to an earlier file must not undo what the later ones know. Each is signed."""
+def _beside(path: Path) -> Iterator[form.Contents]:
     real = Path(os.path.realpath(path))
     for each in real.parent.glob(f"{glob.escape(real.name.partition('.')[0])}*"):
         with contextlib.suppress(OSError, ValueError):
             if each != real and each.is_file():
-                yield from form.read(form.Stored(each)).revocations
+                yield form.read(form.Stored(each))
 
 
 def _open(path: Path | str, purpose: str) -> tuple[form.Stored, form.Contents, list[memoryview]]:

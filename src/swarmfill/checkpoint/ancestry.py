@@ -1,32 +1,39 @@
-"""Tells related runs from unrelated ones.
-
-A run that is restored or recovered takes the second half of its id from the run that it continues.
-So the relation is in every checkpoint and status, over any number of generations. A run of an
-earlier release has a random id, and is the first of its family.
-"""
+"""Remembers which run's state this process holds, for the run that it may found from that."""
 
 from __future__ import annotations
 
-_FAMILY = slice(8, None)
-_held: dict[int, bytes] = {}
-"""By step, the runs whose states this process has restored or closed a worker on, since it last
-founded one. There can be several, as when a program also restores a teacher."""
+from typing import NamedTuple
+
+from swarmfill.descent import Descent, Origin
 
 
-def are_related(run: bytes, other: bytes) -> bool:
-    """A state that belongs to no run, such as a `transfer.Server`'s, is related to any."""
-    return not (run and other) or run[_FAMILY] == other[_FAMILY]
+class Ancestor(NamedTuple):
+    run: bytes
+    step: int
+    descent: Descent = Descent()
+    time_ms: int = 0
+    beside: tuple[Origin, ...] = ()
+    """The runs of the checkpoints that lay beside the one that was restored."""
+    chosen_at_s: float = 0.0
+    """When that file got its name. Infinite if a later checkpoint was passed over."""
+    is_restored: bool = False
 
 
-def note_held(run: bytes, step: int) -> None:
-    """This process holds that step of that run, and may found another run from it."""
-    _held[step] = run
+_held: dict[int, Ancestor] = {}
+"""By step, the states that this process has restored or closed a worker on, since it last founded
+a run. There can be several, as when a program also restores a teacher."""
+
+
+def note_held(ancestor: Ancestor) -> None:
+    """This process holds that state, and may found another run from it."""
+    _held[ancestor.step] = ancestor
 
 
 def note_founded() -> None:
     _held.clear()
 
 
-def ancestor_at(step: int) -> bytes:
-    """The run that one founded at `step` continues. Empty if it starts afresh."""
-    return _held.get(step, b"")
+def ancestor_at(step: int) -> Ancestor | None:
+    """What a run that is founded at `step` continues. None if it starts afresh."""
+    held = _held.get(step)
+    return held if held and held.run else None

@@ -13,13 +13,14 @@ import os
 import struct
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import IO
 
 import msgspec
 import xxhash
 
+from swarmfill.descent import Descent
 from swarmfill.errors import ConfigError
 from swarmfill.net.revocation import Revocation
 from swarmfill.state.layout import Count, Description, Tensor
@@ -73,13 +74,14 @@ class Contents:
     unit: str = ""
     """What `step` counts. Empty if no donor said, and in files of earlier releases."""
     time_ms: int = 0
-    """A time at which its run was the present one, which orders runs. 0 if none is known."""
+    """A time at which its run was the present one. 0 if none is known."""
     keep: int | None = None
     """How many earlier files a writer of this name was last told to keep."""
     linked_as: str = ""
     """The file's name, if it was saved through a link that has another."""
     damaged: tuple[tuple[str, int], ...] = ()
     """The tensors in which a bit may have flipped, each with the last step that wrote it."""
+    descent: Descent = field(default_factory=Descent)
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -102,6 +104,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     keep: str = ""
     linked_as: str = ""
     damaged: str | msgspec.UnsetType = msgspec.UNSET
+    descent: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -156,7 +159,7 @@ def header(contents: Contents) -> bytes:
 
 def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
     """It holds the values and the seeded state, unless they are the `last` tensors of a file."""
-    description = contents.description
+    description, descent = contents.description, contents.descent
     values, seeded = (b"", b"") if last else (description.values, description.seeded)
     return Metadata(
         "0" * 32,
@@ -175,6 +178,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         "" if contents.keep is None else str(contents.keep),
         os.fsencode(contents.linked_as).hex(),
         msgspec.json.encode(contents.damaged).decode() if contents.damaged else msgspec.UNSET,
+        msgspec.json.encode(descent).decode() if descent != Descent() else msgspec.UNSET,
     )
 
 
@@ -282,6 +286,7 @@ def contents_of(metadata: Metadata) -> Contents:
         int(metadata.keep) if metadata.keep else None,
         os.fsdecode(bytes.fromhex(metadata.linked_as)),
         msgspec.json.decode(metadata.damaged or "[]", type=tuple[tuple[str, Count], ...]),
+        msgspec.json.decode(metadata.descent or "{}", type=Descent),
     )
 
 

@@ -1,8 +1,8 @@
 """Compares checkpoints, whether they are files in a folder or objects in a bucket.
 
 The current checkpoint is the one that a restore loads. It is the furthest state of its family of
-runs that has not gone bad. A checkpoint becomes history, which may be thinned out, only when one of
-its own run is at least as good in every way.
+runs that has neither gone bad nor been given up. A checkpoint becomes history, which may be thinned
+out, only when one of its own run is at least as good in every way.
 """
 
 from __future__ import annotations
@@ -12,9 +12,9 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 
-from swarmfill.checkpoint.ancestry import are_related
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
+from swarmfill.descent import are_related, gives_up, succeeds
 
 CONFIRMED = 2
 """This many witnesses rule out a fault in one of them."""
@@ -63,6 +63,11 @@ class Checkpoint(ABC):
         """A tensor has gained NaN, which no program does on purpose."""
         return self.spoiled(other, Worst.NAN) in self._tensors
 
+    def count_not_finite(self) -> tuple[int, int]:
+        """How many tensors hold NaN, and how many others an infinity that is no mask's."""
+        found = [self._scan(name, masks=True) for name in self._tensors]
+        return found.count(Worst.NAN), found.count(Worst.INFINITE)
+
     @abstractmethod
     def _is_whole(self) -> bool: ...
 
@@ -99,10 +104,21 @@ class Checkpoint(ABC):
         return self._worst_in(name, masks)
 
 
-def verdict(new: Checkpoint, old: Checkpoint | None, doubt: str, dispute: str) -> tuple[str, str]:
-    """The dispute with another run, and why `new` does not become current. Both may be empty."""
-    dispute = dispute or unrelated(new.contents.run, old)
-    return dispute, dispute or (objection(new, old, doubt) if old else doubt)
+def verdict(
+    new: Checkpoint, old: Checkpoint | None, doubt: str, dispute: str, others: Iterable[Checkpoint]
+) -> tuple[str, str]:
+    """The dispute with another run, and why `new` does not become current. Both may be empty.
+
+    If `old` is damaged, the last whole one of the `others` shows whether `new` has gone bad.
+    """
+    dispute = dispute or unrelated(new.contents.run, old) or _rivalry(new, old)
+    reason = dispute or (objection(new, old, doubt) if old else doubt)
+    if not reason and (not old or new.spoiled(old)):
+        related = (each for each in others if are_related(each.contents.run, new.contents.run))
+        whole = (x for x in sorted(related, key=lambda each: -each.saved_at_s) if x.whole)
+        if (last := next(whole, None)) and new.spoiled(last):
+            reason = f"it is damaged, and this state has gone bad since step {last.contents.step}"
+    return dispute, reason
 
 
 def history_mark(
@@ -130,17 +146,30 @@ def unrelated(run: bytes, old: Checkpoint | None) -> str:
     return f"it holds step {old.contents.step} of a run that this one does not continue"
 
 
+def _rivalry(new: Checkpoint, old: Checkpoint | None) -> str:
+    if not (old and gives_up(old.contents, new.contents) and gives_up(new.contents, old.contents)):
+        return ""
+    reason = f"it holds step {old.contents.step} of a run that was started in place of this one"
+    return reason if old.whole else ""
+
+
 def objection(new: Checkpoint, old: Checkpoint, doubt: str) -> str:
     """Why `old` should stay the current checkpoint, if it should."""
+    reason = outranked(new, old, doubt)
+    return reason if not reason or old.whole else doubt
+
+
+def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
+    """The `objection`, if `old` is taken to be whole."""
     ours, theirs = new.contents, old.contents
     if name := new.spoiled(old):
         reason = f"it is at step {theirs.step}, and {name!r} has gained NaN or infinity since"
-    elif theirs.step > ours.step and not old.spoiled(new, Worst.NAN):
+    elif theirs.step > ours.step and not gives_up(ours, theirs) and not old.spoiled(new, Worst.NAN):
         whose = "this" if theirs.run == ours.run else "another"
         reason = f"it holds a later step, {theirs.step}, of {whose} run"
     elif theirs.step == ours.step and theirs.root != ours.root and old.confirmed > new.confirmed:
         reason = "it holds other bytes for the same step, and more workers vouched for those"
-    elif is_same(new, old):
+    elif is_same(new, old) and not succeeds(theirs, ours):
         reason = ""
     elif _has_changed(new, old) and not old.spoiled(new, Worst.NAN):
         reason = (
@@ -150,7 +179,7 @@ def objection(new: Checkpoint, old: Checkpoint, doubt: str) -> str:
         reason = f"it holds step {theirs.step} of a run that came after this one"
     else:
         reason = doubt
-    return reason if not reason or old.whole else doubt
+    return reason
 
 
 def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:
@@ -161,9 +190,11 @@ def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:
 
 
 def _is_former(new: Checkpoint, old: Checkpoint) -> bool:
-    """A time that lies in the future is of a clock that was wrong."""
+    """Clocks count only where no descent tells. A time in the future is of a wrong one."""
     ours, theirs = new.contents, old.contents
-    return ours.run != theirs.run and 0 < ours.time_ms < theirs.time_ms <= time.time() * 1000
+    if (recorded := succeeds(theirs, ours)) is not None:
+        return recorded
+    return 0 < ours.time_ms < theirs.time_ms <= time.time() * 1000
 
 
 def supersedes(new: Checkpoint, old: Checkpoint) -> bool:

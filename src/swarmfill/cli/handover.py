@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from collections.abc import Mapping, Sequence
 
 import click
-from msgspec.structs import replace
 
 from swarmfill import checkpoint
 from swarmfill.cli.options import talks_to_group
@@ -18,8 +16,8 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.handover import folder_of, notes_of, read_note, successors, write_note
 from swarmfill.ops.survey import survey
+from swarmfill.ops.take_over import TakeOver
 from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)
@@ -75,9 +73,8 @@ def handover(
     trainers = [each for each in group.members if each.rank is not None]
     reached = {each.name: at for at, each in found.items() if each.group.run == group.run}
     asked = [reached[each.name] for each in trainers if each.name in reached]
-    _, errors = asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(group.run), wire.Status))
-    if errors:
-        raise SwarmfillError(f"{' '.join(map(str, errors.values()))} Nothing was changed.")
+    # Holders and standbys need not save, but those that will must be counted on a shared volume.
+    _require_room([*reached.values()], asked, credentials, wire.HandOver(group.run))
     fit = [each.name for each in trainers if each.name in reached and not each.undialable]
     if not fit or founder not in (None, *fit):
         who = f"{founder} is not a" if founder else "There is no"
@@ -87,6 +84,7 @@ def handover(
         click.echo(f"Not reached, so their folders were not checked: {', '.join(unchecked)}")
     if not yes:
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
+    _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
     click.echo("Draining. The handover goes on even if this command is stopped.")
     request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s, prefer))
     end = asyncio.run(_await_end([reached[name] for name in founders], credentials, request))
@@ -94,6 +92,16 @@ def handover(
     click.echo(
         f"Each worker now saves and exits. Start them again, and {end.founder} founds the next."
     )
+
+
+def _require_room(
+    asked: Sequence[str], needed: Sequence[str], credentials: Credentials, check: wire.HandOver
+) -> None:
+    _, errors = asyncio.run(wire.ask_all(asked, credentials, check, wire.Status))
+    if refusals := [str(errors[at]) for at in needed if at in errors]:
+        if check.enlists:
+            asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(check.run), wire.Status))
+        raise SwarmfillError(f"{' '.join(refusals)} Nothing was changed.")
 
 
 def _live_group(found: Mapping[str, wire.Status]) -> GroupStatus:
@@ -149,24 +157,19 @@ def take_over(path: str | None, force: bool, yes: bool) -> None:
     """
     config = Config.load(path)
     credentials = Credentials.load(config.credentials)
-    name, folder = credentials.name, folder_of(config, credentials.name)
-    if not (folder and (note := read_note(folder))):
-        raise ConfigError(f"{name} has no copy from a handover. Run this with a worker's settings.")
-    if not note.trained:
-        raise ConfigError(f"{name} was only a standby or a holder. Choose a worker that trained.")
-    checkpoint.read(folder / note.file, "take over from")
-    addresses = [*note.addresses, *config.neighbors]
-    if members := asyncio.run(successors(addresses, credentials, note, live=False)):
-        raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
+    taking = TakeOver(config, credentials, force)
+    name, note = credentials.name, taking.note
+    checkpoint.read(taking.folder / note.file, "take over from")
+    asyncio.run(taking.look())
+    if taking.has_gone_on:
+        click.echo(f"This gives up all that was trained after step {note.step}.")
     if not yes:
+        had_gone_on = taking.has_gone_on
         click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
-    note = read_note(folder) or note  # A worker that is running may have voted meanwhile.
-    # The clock only helps the later of two commands to win. Any order of terms is safe.
-    term = max(note.term + 1, int(time.time() * 1000))
-    for other, theirs in notes_of(config, note.run).items():
-        if theirs.pending and other == folder_of(config, theirs.founder) and theirs.term < term:
-            write_note(other, replace(theirs, founder=name, term=term, forced=False))
-    write_note(folder, replace(note, founder=name, pending=True, term=term, forced=force))
-    when = "" if force else ", once most workers wait for it"
+        asyncio.run(taking.look())  # The answer may have taken minutes.
+        if taking.has_gone_on and not had_gone_on:
+            raise SwarmfillError("The run has gone on since the question. Nothing was changed.")
+    taking.do()
+    when = ". Do so within an hour" if force else ", once most workers wait for it"
     click.echo(f"Start {name} again, and it founds the run from step {note.step}{when}.")
     click.echo(f"Unless it is one of {', '.join(note.addresses)}, add it to the others' neighbors.")

@@ -9,11 +9,10 @@ import click
 
 from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
-from swarmfill.group.events import Stage
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.handover import notes_of
+from swarmfill.ops.recovering import descent_of_recovery
 from swarmfill.ops.survey import choose_origin, reserve, survey_stopped
 from swarmfill.ops.trust import exchange
 
@@ -43,7 +42,8 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     names = sorted({status.name for status in survivors.values()})
     missing = [member.name for member in best.members if member.name not in names]
     stage = max(each.group.handover for each in survivors.values())
-    require_no_handover(Stage.ENDED if notes_of(config, best.run) else stage, ends_handover)
+    descent = asyncio.run(descent_of_recovery(config, credentials, best, bool(wanted)))
+    require_no_handover(stage, ends_handover)
     click.echo(f"Stopped: {best.stalled}")
     click.echo(f"Survivors: {', '.join(names)}")
     click.echo(f"Missing: {', '.join(missing) or 'nobody'}")
@@ -54,12 +54,13 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
         click.confirm(f"Start a new run from {best.name} at step {best.step}?", abort=True)
         # The answer may have taken minutes, in which even the missing may have come back.
         asyncio.run(survey_stopped([*survivors, *config.neighbors], credentials))
+        descent = asyncio.run(descent_of_recovery(config, credentials, best, bool(wanted)))
     others = {status.name: at for at, status in found.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]
     asyncio.run(reserve(survivors, credentials, origin))
     asyncio.run(exchange(list(survivors), credentials))  # Some may have missed a revocation.
-    request = wire.Recover(best.run, tuple(others.values()), ends_handover)
+    request = wire.Recover(best.run, tuple(others.values()), ends_handover, descent)
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
     # Until they hear of it, those that find each other would go on with the old run.

@@ -25,8 +25,7 @@ from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.ops import twins, wire
-from swarmfill.ops.handover import require_room
+from swarmfill.ops import handover, notes, twins, wire
 from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, watch_expiry
 from swarmfill.transfer.serve.donor import Donor
@@ -95,6 +94,8 @@ class Admin:
             tasks.create_task(watch_expiry(self._credentials))
             tasks.create_task(twins.watch(self._credentials, self.status, self._config.neighbors))
             tasks.create_task(self._deposit_reports())
+            if folder := notes.folder_of(self._config, self._credentials.name):
+                tasks.create_task(handover.keep_note(folder, self._group))
             if address := self._config.metrics_address:
                 tasks.create_task(self._serve_metrics(address))
 
@@ -179,7 +180,7 @@ class Admin:
         view, name = self._group.view, self._credentials.name
         if view and view.run.hex() == request.run:
             if not request.terms:
-                await asyncio.to_thread(require_room, self._config, name, view.state_bytes)
+                await asyncio.to_thread(handover.prepare, self._config, name, view, request.enlists)
                 return self.status()
             log.warning("Handing the run over, as %s asked", asker)
             self._group.submit(request.terms)
@@ -209,7 +210,7 @@ class Admin:
                 return wire.Refused("its run is no longer stopped, so nothing was changed.")
             self._group.reserve(now.name)
             log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
-            self._group.recover(request.survivors, request.ends_handover)
+            self._group.recover(request.survivors, request.ends_handover, request.descent)
         if isinstance(request, wire.Move):
             self._group.move(request.former, request.address, request.run, request.step)
         return self.status()

@@ -5,10 +5,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Iterable, Mapping
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
+from swarmfill.descent import Descent
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group.events import Handover
 from swarmfill.group.log.records import Count, Digest, Text
@@ -16,6 +17,7 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Outsider, Service, TurnedAway, connect
 from swarmfill.net.revocation import Revocation
+from swarmfill.ops.notes import Note
 from swarmfill.ops.report import Report
 from swarmfill.transfer.serve.donor import DonorStatistics
 
@@ -48,12 +50,22 @@ class Reports(Message, frozen=True):
     deposited: tuple[Report, ...] = ()
 
 
+class Ballot(msgspec.Struct, frozen=True):
+    """What a worker knows of the last handover."""
+
+    name: Text
+    note: Note
+    has_copy: bool
+
+
 class Candidate(Message, frozen=True):
     """This worker waits for the votes to found the next run, after a handover has ended `run`."""
 
     run: Text
     name: Text
+    """Empty if it takes no votes, and only tells what it knows."""
     term: Count
+    ballot: Ballot | None = None
 
 
 class AskEmpty(Message, frozen=True):
@@ -61,6 +73,23 @@ class AskEmpty(Message, frozen=True):
 
     backs: Candidate | None = None
     """The asker's vote."""
+    ballot: Ballot | None = None
+    claims: bool = False
+    """As the asker's own `Empty` has it."""
+
+
+class Flaws(msgspec.Struct, frozen=True):
+    """What only reading a checkpoint through can show."""
+
+    unusable: bool = False
+    """It is damaged, or lies beside the current one for having gone bad."""
+    nan: Count = 0
+    infinite: Count = 0
+    """These two count tensors."""
+
+
+Role = Literal["current", "beside", "copy"]
+"""What a restore loads, a checkpoint beside that, or a handover's copy."""
 
 
 class Saved(msgspec.Struct, frozen=True):
@@ -69,6 +98,13 @@ class Saved(msgspec.Struct, frozen=True):
     run: Digest
     step: Count
     time_ms: Count
+    descent: Descent = Descent()
+    root: bytes = b""
+    confirmed: bool = False
+    where: str = "its checkpoint"
+    role: Role = "current"
+    flaws: Flaws | None = Flaws()
+    """None until it has been read through. A release that never does so is taken at its word."""
 
 
 class Empty(Message, frozen=True):
@@ -83,6 +119,14 @@ class Empty(Message, frozen=True):
     can_found: bool
     claims: bool
     """It is about to restore the run, unless it sees another's claim."""
+    others: tuple[Saved, ...] = ()
+    ballot: Ballot | None = None
+    objection: str = ""
+    """A choice that a person must make before anybody restores."""
+
+    @property
+    def states(self) -> tuple[Saved, ...]:
+        return (self.saved, *self.others) if self.saved else self.others
 
 
 class Reserve(Message, frozen=True):
@@ -99,6 +143,8 @@ class Recover(Message, frozen=True):
     run: str
     survivors: tuple[str, ...]
     ends_handover: bool = False
+    descent: Descent | None = None
+    """Of the new run, if the operator has given up a later checkpoint for it."""
 
 
 class Move(Message, frozen=True):
@@ -115,6 +161,8 @@ class HandOver(Message, frozen=True):
 
     run: str
     terms: Handover | None = None
+    enlists: bool = False
+    """With the check, store a provisional note. A check without this withdraws one."""
 
 
 class Ended(Message, frozen=True):

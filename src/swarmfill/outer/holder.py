@@ -9,13 +9,12 @@ import logging
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Self, TypeVar
 
 from swarmfill import checkpoint
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError, NoRunFound, SwarmfillError
+from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError, WorkerClosed
 from swarmfill.net.credentials import Credentials
 from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.progress import Progress
@@ -23,7 +22,7 @@ from swarmfill.state.layout import Capture, Description
 from swarmfill.transfer import Puller
 from swarmfill.updates.results import JoinReport, Update
 from swarmfill.worker.engine import Engine
-from swarmfill.worker.saving import handover
+from swarmfill.worker.saving import resuming, starts
 
 log = logging.getLogger(__name__)
 
@@ -38,25 +37,29 @@ class Holder:
     """Pulls the state, and then follows the run on a thread of its own until it is closed."""
 
     def __init__(self, config: Config) -> None:
-        copies: list[Path] = []
-        config = (
-            handover.resume(
-                config, handover.Ways(lambda path, _: copies.append(path), None, lambda c: c)
-            )
-            or config
-        )
-        self.state, self._progress = HeldState(_describe(config)), Progress()
+        self._progress = Progress()
         self._failure: BaseException | None = None
-        restore = functools.partial(checkpoint.restore, self.state)
-        reuses = any(handover.restore_if_possible(path, restore) for path in copies)
+        copies: list[Location] = []
+        enter = functools.partial(self._enter, copies)
+        ways = lambda: enter(config), lambda path, _: copies.append(path), None, enter
+        resuming.enter(config, resuming.Ways(*ways))
+        self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
+        self._thread.start()
+
+    def _enter(self, copies: list[Location], config: Config) -> None:
+        self.state, reuses = HeldState(_describe(config)), False
+        for path in copies:
+            try:
+                checkpoint.restore(self.state, path)
+                reuses = True
+            except (ConfigError, LayoutMismatch) as error:
+                log.warning(resuming.PULLS_INSTEAD, error)
         # With a wanted size, other standbys would leave a vacancy to this one.
         config = dataclasses.replace(config, wanted_size=None, reuse_state=reuses)
         self._engine = engine = Engine(self.state, self._apply, config)
         engine.life.trains = False
         engine.run(engine.life.join(standby=True))
         engine.finish_join()
-        self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
-        self._thread.start()
 
     @property
     def step(self) -> int:
@@ -72,12 +75,18 @@ class Holder:
         """Waits so long, but raises at once whatever has ended the holder."""
         self._engine.notice.listen()
         self._thread.join(seconds)
+        if self._engine.closed:  # Its thread is about to say why.
+            self._thread.join()
         if self._failure:
             raise self._failure
 
     def save(self, path: Location, is_last: bool = False) -> Location:
         """Writes a checkpoint of one step. Unless it is the last, the holder goes on applying."""
-        return self._engine.save(path, is_last)
+        try:
+            return self._engine.save(path, is_last)
+        except WorkerClosed:
+            self.wait(0)
+            raise
 
     @property
     def has_trainers(self) -> bool:
@@ -139,10 +148,11 @@ def _describe(config: Config) -> Description:
     if not config.neighbors:
         raise ConfigError("Cannot follow a run: `neighbors` is empty. List a member's address.")
     credentials = Credentials.load(config.credentials)
+    donors = [*((starts.under_way(config) or starts.Start()).members or config.neighbors)]
     give_up_at = time.monotonic() + config.founder_wait_s
     while True:
         try:
-            with contextlib.closing(Puller(credentials, list(config.neighbors))) as puller:
+            with contextlib.closing(Puller(credentials, donors)) as puller:
                 return puller.description()
         except NoRunFound as refusal:
             if (left_s := give_up_at - time.monotonic()) <= 0:

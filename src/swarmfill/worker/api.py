@@ -22,7 +22,7 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
-from swarmfill.ops.handover import Note
+from swarmfill.ops.notes import Note
 from swarmfill.state import condition, restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
@@ -33,7 +33,7 @@ from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
-from swarmfill.worker.saving import handover
+from swarmfill.worker.saving import resuming
 from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
@@ -82,7 +82,7 @@ class _Peer:
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
         if run := self._engine.life.run:
-            ancestry.note_held(run, self.step)
+            ancestry.note_held(ancestry.Ancestor(run, self.step, self._engine.descent_of(run)))
         self._engine.close()
 
     def bid_farewell(self, batch_seed: int | None) -> None:
@@ -338,7 +338,7 @@ def _resuming(enter: Enter) -> Enter:
     """
 
     @functools.wraps(enter)
-    def resuming(state: Any, apply: Apply, config: Config, **options: Any) -> Any:
+    def entering(state: Any, apply: Apply, config: Config, **options: Any) -> Any:
         common = {
             n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
         }
@@ -351,7 +351,8 @@ def _resuming(enter: Enter) -> Enter:
             terms: dict[str, Any] = own | {"size": note.size, "step": note.step}
             return found(state, apply, config, **terms)
 
-        ways = handover.Ways(
+        ways = resuming.Ways(
+            lambda: enter(state, apply, config, **options),
             lambda path, note: restore(state, path, options.get("seeded"), prefer=note.prefer),
             found_next,
             lambda config: join(state, apply, config, **joining),
@@ -360,9 +361,9 @@ def _resuming(enter: Enter) -> Enter:
         )
         if enter.__name__ == "standby":
             ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))
-        return handover.resume(config, ways) or enter(state, apply, config, **options)
+        return resuming.enter(config, ways)
 
-    return cast(Enter, resuming)
+    return cast(Enter, entering)
 
 
 def prepare(config: Config) -> Preparation:
@@ -416,8 +417,10 @@ def found(
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes
-    ancestor = ancestry.ancestor_at(int(step))
-    engine.run(engine.life.found(events.Found(*terms, ancestor=ancestor, length=length_bytes)))
+    held = ancestry.ancestor_at(int(step))
+    ancestor, descent = held.run if held else b"", engine.start.descent_from(held)
+    founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
+    engine.run(engine.life.found(founding))
     ancestry.note_founded()
     return Worker(engine, state)
 

@@ -18,6 +18,7 @@ from typing import Any, TypeVar, cast
 
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
+from swarmfill.descent import Descent
 from swarmfill.errors import (
     HandedOver,
     JoinRefused,
@@ -48,7 +49,7 @@ from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.reseeding import Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
 from swarmfill.worker.life import Flow, Life
-from swarmfill.worker.saving import handover, rescue
+from swarmfill.worker.saving import handover, rescue, starts
 from swarmfill.worker.saving.backup import Backup
 from swarmfill.worker.saving.saver import Saver
 from swarmfill.worker.sidecar import pipe
@@ -146,15 +147,18 @@ class Engine:
         self._waiting_since: float | None = None
         """When the present call began, if a notice of preemption may end it."""
         self._abandoning = self._has_abandoned = False
+        self.start = starts.under_way(config) or starts.Start()
+        self._descents: dict[bytes, Descent] = {}
         with contextlib.ExitStack() as stack:
             self.credentials = Credentials.read(config.credentials)
             self.sidecar, dialer = preparation.take(config, self.credentials)
             self._pullers = Pullers(config, self.credentials, self.sidecar, dialer)
+            self._pullers.first_donors = self.start.members
             stack.callback(self.sidecar.close)
             stack.callback(self._pullers.drop_dialer)
             self.life = Life(config.wanted_size, self.credentials.name, config.stable)
             self.life.drains = getattr(state, "drains", False)
-            self.life.founding_wait_s = handover.founding_wait_s(config, self.life.name)
+            self.life.founding_wait_s = self.start.founding_wait_s
             self.sidecar.on_revoked = self.credentials.revocations.add
             self.sidecar.start(config, self.credentials.name, unit)
             self._saver = Saver(
@@ -163,6 +167,7 @@ class Engine:
                 lambda: self.life.run,
                 lambda: self.life.held,
                 self._require_sound,
+                self.descent_of,
             )
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
@@ -355,6 +360,12 @@ class Engine:
         """The run was alive when that gradient was given, which an update alone does not show."""
         self._saver.contributed_at_s = given_at_s
 
+    def descent_of(self, run: bytes) -> Descent:
+        """Of a run whose state this worker has held."""
+        if standing := self.life.standing:
+            self._descents[standing.run] = standing.descent
+        return self._descents.get(run, Descent())
+
     def statistics(self) -> Statistics:
         return Statistics(self._state_reader.max_pause_s, self.life.pulls - self._pulls_at_join)
 
@@ -443,7 +454,14 @@ class Engine:
                 self.write_rescue_file(reason)
             case effects.HandOver() if standing := self.life.standing:
                 alive = self.sidecar.require_alive
-                handover.save(self._config, self.life.name, self._saver, standing, alive)
+                handover.save(
+                    self._config,
+                    self.life.name,
+                    self._saver,
+                    standing,
+                    alive,
+                    self.start.calls_found,
+                )
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)

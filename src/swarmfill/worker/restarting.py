@@ -3,22 +3,21 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-import os
+import logging
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from swarmfill.checkpoint import ancestry, file_format
-from swarmfill.checkpoint.locations import Location, Url, locate
+from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError, SwarmfillError
-from swarmfill.net import listener
+from swarmfill.descent import OfRun
+from swarmfill.errors import ConfigError
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import handover
-from swarmfill.ops.restart import Holdings, Waiter, newest, saved_by
-from swarmfill.ops.wire import Saved
-from swarmfill.worker.sidecar import port
+from swarmfill.ops import looking, wire
+from swarmfill.worker.joining.preparation import own_port
+from swarmfill.worker.saving import starts
+
+log = logging.getLogger(__name__)
+
+_LOOK_S = 1.0
 
 
 def should_restore(config: Config, checkpoint: Path | str) -> bool:
@@ -31,63 +30,48 @@ def should_restore(config: Config, checkpoint: Path | str) -> bool:
     return wait(config, checkpoint, can_found=True)
 
 
+def should_found(config: Config, closed: bool = False) -> bool:
+    """For a worker that a person has told to found. False if a neighbor is in a live run.
+
+    With `closed` neighbors, it waits for each that may be paused or cut off. The next `found` then
+    looks once more, and joins any run that has begun since. It gives up a pending handover.
+    """
+    seen = starts.run(_seen_by_founder(config, Credentials.load(config.credentials), closed))
+    if seen is not None:
+        starts.declare(config, starts.Start(is_chosen=True, seen=seen))
+    return seen is not None
+
+
 def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool:
     if not config.neighbors:
         raise ConfigError("List every worker and holder in `neighbors`, this one too.")
-    credentials = Credentials.load(config.credentials)
-    folder = handover.folder_of(config, credentials.name)
-    place, copy = locate(checkpoint) if checkpoint else None, None
-    if folder and (note := handover.read_note(folder)):
-        if note.pending:
-            if note.forced or not _is_outdated(note, place, config, credentials):
-                return False  # It holds a copy on its disk, and `join` goes on from that.
-            handover.write_note(folder, replace(note, pending=False))
-        copy = folder / note.file
-    waiter = Waiter(config, credentials, lambda: _holdings(place, copy), can_found)
-    with contextlib.closing(port.reserve(config.listen)) as sock:
-        listening = listener.Listener(listener.listen(sock, config.listen), credentials)
-        return asyncio.run(waiter.run(listening))
+    job = starts.ClosedJob(locate(checkpoint) if checkpoint else None, can_found, own_port)
+    decision = job.wait(config)
+    starts.declare(config, starts.Start(job, decision))
+    return bool(decision.chosen and decision.chosen.state.role == "current")
 
 
-def _is_outdated(
-    note: handover.Note, place: Location | None, config: Config, credentials: Credentials
-) -> bool:
-    """The next run has gone on without this machine, and has saved a later step."""
-    files = asyncio.run(saved_by(config.neighbors, credentials))
-    with contextlib.suppress(SwarmfillError):
-        files += filter(None, [_saved(place) if place else None])
-    return any(x.step > note.step and note.is_continued_by(x.run.hex(), x.step) for x in files)
-
-
-def _holdings(place: Location | None, copy: Path | None) -> Holdings:
-    """`copy` is the last handover's, which is the newest until the next run has saved."""
-    saved, handed = (_saved(each) if each else None for each in (place, copy))
-    if handed and not (saved and _follows(saved, handed)):
-        return Holdings(handed, copy)
-    return Holdings(saved)
-
-
-def _follows(saved: Saved, handed: Saved) -> bool:
-    """Within a family of runs, no clock makes an earlier step the newer one."""
-    is_behind = saved.step < handed.step and ancestry.are_related(saved.run, handed.run)
-    return not is_behind and saved in newest([saved, handed])
-
-
-def _saved(place: Location) -> Saved | None:
-    """None only if there is no checkpoint. One that cannot be read may be the newest."""
-    try:
-        if isinstance(place, Url):
-            from swarmfill.checkpoint.bucket.download import Download
-
-            with contextlib.closing(Download(place, "read")) as download:
-                contents = download.find()[0]
-        elif (folder := Path(os.path.realpath(place)).parent).is_dir():
-            contents = file_format.read(file_format.Stored(place))
-        else:
-            raise SwarmfillError(f"The folder {folder} is missing. Mount or create it.")
-    except (file_format.NoCheckpoint, FileNotFoundError):
-        return None
-    except (OSError, ValueError) as error:
-        reason = error.strerror if isinstance(error, OSError) else error
-        raise SwarmfillError(f"{place}: {reason}. Move it away to go on without it.") from None
-    return Saved(contents.run, contents.step, contents.time_ms)
+async def _seen_by_founder(
+    config: Config, credentials: Credentials, closed: bool
+) -> list[OfRun] | None:
+    """The runs that the waiting machines know of, or None if one is live."""
+    said = None
+    while True:
+        question = wire.AskEmpty(), wire.Message, looking.PATIENCE_S
+        answers, errors = await wire.ask_all(config.neighbors, credentials, *question)
+        looking.require_accepted(credentials, {**answers, **errors})
+        for address, group in looking.groups_in(answers).items():
+            if looking.can_be_joined(group):
+                log.warning(starts.JOINS_INSTEAD, address)
+                return None
+        silent = sorted(at for at, x in errors.items() if not isinstance(x, wire.NobodyListens))
+        if not (closed and silent):
+            theirs = looking.notes_in(answers)
+            return [*looking.states_in(answers), *(run for x in theirs for run in x.origins)]
+        if silent != said:
+            log.warning(
+                "This machine waits to found, since %s may still hold a run. If one is gone for "
+                "good, take it off every list of neighbors.",
+                ", ".join(said := silent),
+            )
+        await asyncio.sleep(_LOOK_S)

@@ -17,7 +17,7 @@ import msgspec
 import pytest
 import torch
 
-from swarmfill import ConfigError
+from swarmfill import ConfigError, descent
 from swarmfill.checkpoint import ancestry
 from swarmfill.data import spans
 from swarmfill.net import revocation
@@ -1557,7 +1557,7 @@ def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(
     monkeypatch.setattr(ancestry, "_held", {})  # As in a new process.
     train(second := group(), True)
     saved, resumed = (each.worker.core._engine.life.run for each in (first, second))
-    assert saved and resumed and saved != resumed and ancestry.are_related(saved, resumed)
+    assert saved and resumed and saved != resumed and descent.are_related(saved, resumed)
 
 
 def test_a_step_without_a_batch_leaves_lightnings_average_alone(group):

@@ -8,12 +8,12 @@ import re
 from collections.abc import Collection
 
 from swarmfill.checkpoint import ranking
-from swarmfill.checkpoint.ancestry import are_related
 from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, BucketManifest, part_key
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst
+from swarmfill.descent import are_related
 
 _LISTINGS = 10
 _WRITERS_NAME = re.compile(r"\w+-\d+-[0-9a-f]{8}(-unconfirmed)?-(?P<id>[0-9a-f]{32})\.json")
@@ -124,6 +124,15 @@ def current(checkpoints: Collection[Remote]) -> Remote | None:
         if best and not are_related(each.contents.run, best.contents.run):
             return None
         if not best or not ranking.objection(each, best, ""):
+            best = each
+    replaced = _replaced(checkpoints)
+    for each in checkpoints:  # What outranked it may have been deleted, by somebody who goes back.
+        if not each.manifest.was_only_outranked or each.manifest.id in replaced:
+            continue
+        if not best or (
+            are_related(each.contents.run, best.contents.run)
+            and not (ranking.is_same(each, best) or ranking.outranked(each, best))
+        ):
             best = each
     return best
 

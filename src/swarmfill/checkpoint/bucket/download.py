@@ -23,7 +23,6 @@ from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
 from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
 from swarmfill.checkpoint.locations import Url
 from swarmfill.errors import SwarmfillError
-from swarmfill.net.revocation import Revocation
 from swarmfill.state.contents import Superseded, Take, Unfetched, copy
 from swarmfill.state.store import Cutter, Piece, Range
 
@@ -45,33 +44,45 @@ class Download:
         self._has_loaded = False
         self._open = contextlib.ExitStack()
 
-    def find(self) -> tuple[Contents, list[Unfetched], list[Revocation]]:
-        """Chooses the checkpoint anew. The revocations are those of all in the folder."""
+    def find(self) -> tuple[Contents, list[Unfetched], list[Contents]]:
+        """Chooses the checkpoint anew. The last list has all that are in the folder."""
         with self._reading():
             self._bucket = self._open.enter_context(Bucket(self._folder))
             (catalog := Catalog(self._bucket)).refresh()
             found = catalog.checkpoints
             self._others = [each.key for each in reversed(found)]
-            self._chosen = chosen = self._choose(catalog)
+            self.chosen = chosen = self._choose(catalog)
+            self.listed = [] if self._named else found
             self._key = self._named or chosen.key
             if not chosen.whole:
                 self._incomplete()
         tensors = enumerate(chosen.contents.description.tensors)
-        revocations = [entry for each in found for entry in each.contents.revocations]
-        return chosen.contents, [Unfetched(self, at, t.nbytes) for at, t in tensors], revocations
+        beside = [each.contents for each in found]
+        return chosen.contents, [Unfetched(self, at, t.nbytes) for at, t in tensors], beside
 
     def stream(self, sizes: Mapping[int, int], take: Take) -> None:
         self._has_loaded = True
         with self._reading():
-            self._read(sizes, take)
+            self._read(self.chosen, sizes, take)
 
     def fetch(self, sizes: Mapping[int, int]) -> dict[int, memoryview]:
         edges = list(itertools.accumulate((n + -n % _ALIGNMENT for n in sizes.values()), initial=0))
         with self._reading():
             room = _room_for(edges[-1])
             views = {p: room[at : at + sizes[p]] for p, at in zip(sizes, edges, strict=False)}
-            self._read(sizes, lambda place, start, data: copy(views[place], start, data))
+            self._read(self.chosen, sizes, lambda place, at, data: copy(views[place], at, data))
         return views
+
+    def url_of(self, found: Remote) -> str:
+        return f"{self._folder}/{self._named or found.key}"
+
+    def is_intact(self, found: Remote) -> bool:
+        """Fetches and checks all of its bytes, and keeps none."""
+        sizes = dict(enumerate(each.nbytes for each in found.contents.description.tensors))
+        with self._reading(), contextlib.suppress(ValueError):
+            self._read(found, sizes, lambda *_: None)
+            return True
+        return False
 
     def close(self) -> None:
         self._open.close()
@@ -88,21 +99,21 @@ class Download:
             raise ValueError("it holds no current checkpoint")
         return best
 
-    def _read(self, sizes: Mapping[int, int], take: Take) -> None:
+    def _read(self, source: Remote, sizes: Mapping[int, int], take: Take) -> None:
         """Each object waits in its thread's one buffer until it has been checked."""
         own = threading.local()
 
         def read(part: DataObject, pieces: list[tuple[int, Piece]]) -> None:
             if len(getattr(own, "buffer", b"")) < part.size:
                 own.buffer = _room_for(part.size)
-            key, data = part_key(self._chosen.manifest.id, part.number), own.buffer[: part.size]
+            key, data = part_key(source.manifest.id, part.number), own.buffer[: part.size]
             fits = self._bucket.get_into(key, data)
             if not fits or xxhash.xxh3_128(data).hexdigest() != part.checksum:
                 raise ValueError(f"{key} was altered: its checksum does not match")
             for at, (place, start, size) in pieces:
                 take(place, start, data[at : at + size])
 
-        jobs = [self._bucket.pool.submit(read, *each) for each in self._wanted(sizes)]
+        jobs = [self._bucket.pool.submit(read, *each) for each in self._wanted(source, sizes)]
         try:
             for job in as_completed(jobs):
                 job.result()
@@ -112,12 +123,12 @@ class Download:
             self._incomplete()
 
     def _wanted(
-        self, sizes: Mapping[int, int]
+        self, source: Remote, sizes: Mapping[int, int]
     ) -> Iterator[tuple[DataObject, list[tuple[int, Piece]]]]:
         """The objects that hold any of those bytes, and where in the object each piece lies."""
-        tensors = self._chosen.contents.description.tensors
+        tensors = source.contents.description.tensors
         cutter, places = Cutter([each.nbytes for each in tensors]), range(len(tensors))
-        for part in self._chosen.manifest.parts:
+        for part in source.manifest.parts:
             pieces, end = [], 0
             for offset, length in part.extents:
                 at, end = end, end + length

@@ -147,10 +147,15 @@ class BucketDraft:
             parts=parts,
         )
         new, old = Remote(self._bucket, manifest, contents), current(others)
-        dispute, reason = ranking.verdict(new, old, doubt, self.rivalry.dispute)
+        sound = (each for each in others if not each.manifest.objection)
+        dispute, reason = ranking.verdict(new, old, doubt, self.rivalry.dispute, sound)
         replaces = [] if reason else sorted(self._catalog.ids())
         new.manifest = msgspec.structs.replace(
-            manifest, objection=reason, disputed=bool(dispute), replaces=replaces
+            manifest,
+            objection=reason,
+            disputed=bool(dispute),
+            replaces=replaces,
+            doubted=bool(doubt),
         )
         return new
 

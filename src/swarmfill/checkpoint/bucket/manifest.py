@@ -53,6 +53,13 @@ class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     metadata: form.Metadata
     """As in a file's header."""
     parts: list[DataObject]
+    doubted: bool | msgspec.UnsetType = msgspec.UNSET
+    """Its writer doubted its bytes, whatever else it objected."""
+
+    @property
+    def was_only_outranked(self) -> bool:
+        """It is sound, and another checkpoint was better. Every release words that so."""
+        return self.objection.startswith("it holds ") and not (self.disputed or self.doubted)
 
 
 def part_key(identity: str, number: int) -> str:

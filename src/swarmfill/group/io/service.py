@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from swarmfill import _native, shortage
+from swarmfill.descent import Descent
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Stepped
@@ -221,10 +222,12 @@ class GroupService:
         self._turns.finish()
         self._node.succession.reserve(origin, differing)
 
-    def recover(self, survivors: Sequence[str], ends_handover: bool = False) -> None:
+    def recover(
+        self, survivors: Sequence[str], ends_handover: bool = False, descent: Descent | None = None
+    ) -> None:
         """Raises `SwarmfillError` if this worker cannot be the start of a new run."""
         self._turns.finish()
-        self._node.recover(list(survivors), time.monotonic(), ends_handover)
+        self._node.recover(list(survivors), time.monotonic(), ends_handover, descent)
         self._poll()
 
     @property

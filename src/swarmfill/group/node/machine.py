@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmfill.descent import continuing
+from swarmfill.descent import Descent, continuing
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
 from swarmfill.group.allreduce.attempts import Headway
@@ -300,7 +300,13 @@ class Node:
             self._aliases[dialled] = advertised
         self.context.peers.table.pop(dialled, None)
 
-    def recover(self, survivors: list[str], now: float, ends_handover: bool = False) -> None:
+    def recover(
+        self,
+        survivors: list[str],
+        now: float,
+        ends_handover: bool = False,
+        descent: Descent | None = None,
+    ) -> None:
         """Starts a new run from this worker's last step. The old one can never rejoin it."""
         context, old = self.context, self.last_view
         context.clock.advance(now)
@@ -315,7 +321,9 @@ class Node:
         elif not self._delivery.current:
             raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
         terms = old.reduction, 1, old.state_bytes, old.striped_bytes
-        found = events.Found(old.step, *terms, self._first_roots(old), descent=continuing(old))
+        found = events.Found(
+            old.step, *terms, self._first_roots(old), descent=descent or continuing(old)
+        )
         self._found(found, old)
         for address in survivors:
             self.succession.summon(address, old.run)

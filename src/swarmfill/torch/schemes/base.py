@@ -13,14 +13,14 @@ from typing import Any, TypeVar
 import torch
 
 from swarmfill.config import Config
-from swarmfill.ops.handover import Note
+from swarmfill.ops.notes import Note
 from swarmfill.torch.member import Standby, Training, Worker
 from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
 from swarmfill.updates.gradients import require_room
 from swarmfill.worker import api
 from swarmfill.worker.joining.preparation import own_port
-from swarmfill.worker.saving import handover
+from swarmfill.worker.saving import resuming
 
 T = TypeVar("T")
 
@@ -65,7 +65,7 @@ class Scheme(Training):
     ) -> Callable[[], T]:
         """After a handover, the note decides whether this worker founds or joins."""
 
-        def restore(path: Path, note: Note) -> None:
+        def restore(path: Path | str, note: Note) -> None:
             """Only rank 0 is here, inside a call that hands the result to the others."""
             around, self.state.around_restore = self.state.around_restore, operator.call
             try:
@@ -73,7 +73,8 @@ class Scheme(Training):
             finally:
                 self.state.around_restore = around
 
-        ways = handover.Ways(
+        ways = resuming.Ways(
+            enter,
             restore,
             lambda config, note: self._found(config, note.size, note.step),
             functools.partial(self._join, on_progress=on_progress),
@@ -81,7 +82,7 @@ class Scheme(Training):
             founds_at,
             own_port,
         )
-        return lambda: handover.resume(config, ways) or enter()
+        return lambda: resuming.enter(config, ways)
 
     def _drop_gradients(self) -> None:
         """Clears the gradients that an earlier worker left, since their batch is handed out

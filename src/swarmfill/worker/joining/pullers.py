@@ -27,10 +27,12 @@ class Pullers:
         self.current: Puller | None = None
         self.last_sources: tuple[str, ...] = ()
         """Whom to ask while the sidecar knows of no member."""
+        self.first_donors: Sequence[str] = ()
+        """Whom the first pull asks in place of the neighbors."""
 
     def donors(self, run: bytes | None, sources: tuple[str, ...]) -> list[str]:
         """The first pull asks the neighbors. Later they may be gone, and any member will do."""
-        neighbors = list(self._config.neighbors)
+        neighbors = list((run is None and self.first_donors) or self._config.neighbors)
         if run is not None:
             known = dict.fromkeys([*sources, *(self._sidecar.members() or self.last_sources)])
             known.pop(self._sidecar.address, None)

@@ -17,6 +17,7 @@ from swarmfill.checkpoint.captures import read_tensors
 from swarmfill.checkpoint.draft import draft_at
 from swarmfill.checkpoint.file_format import Contents, order
 from swarmfill.checkpoint.locations import Location
+from swarmfill.descent import Descent, outliving
 from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
@@ -43,8 +44,9 @@ class Saver:
         run: Callable[[], bytes | None],
         held: Callable[[], Copy | None] = lambda: None,
         require_sound: Callable[[], None] = lambda: None,
+        descent_of: Callable[[bytes], Descent] = lambda _: Descent(),
     ) -> None:
-        self._require_sound = require_sound
+        self._require_sound, self._descent_of = require_sound, descent_of
         self._credentials, self._unit, self._run, self._held = credentials, unit, run, held
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
@@ -57,12 +59,15 @@ class Saver:
         """When it first held a state of its present run."""
         self.contributed_at_s = 0.0
         """When it gave the last gradient that was used. A pause cannot make this look later."""
+        self._last_save: tuple[bytes, int, float] = b"", 0, 0.0
+        """Its run, step and time. If the step has risen since, the run was alive at that time."""
 
     def publish(self, step: int, capture: Capture) -> None:
         with self._changed:
             self._whole, present = (step, capture), self._origin()[1] != _REPLACED
             if present and (not self.entered_at_s or self._run() != self._entered):
                 self._entered, self.entered_at_s = self._run(), time.time()
+            self._descent_of(self._run() or b"")  # A recovery may replace the run before a save.
             self._changed.notify_all()
 
     def withdraw(self) -> None:
@@ -113,11 +118,12 @@ class Saver:
         Updates wait until the storage has taken the state, unless this worker `keeps_up`.
         """
         with contextlib.closing(draft_at(path, own=True)) as draft:
+            last = draft.last()
             with contextlib.ExitStack() as stack:
                 with self._changed:
                     step, capture = self._await_whole()
                     run, doubt = self._origin()
-                    contents = self._contents(run, step, capture, stalled)
+                    contents = self._contents(run, step, capture, stalled or bool(doubt), last)
                     source = capture, draft.order(contents.description), contents.description.nbytes
                     reading = Reading(*source, self._changed, self._require_sound, keeps_up)
                     stack.callback(self._end, reading)
@@ -181,11 +187,22 @@ class Saver:
             return held.run, _REPLACED
         return run, _UNCOMPARED if held and not held.compared else ""
 
-    def _contents(self, run: bytes, step: int, capture: Capture, stalled: bool) -> Contents:
+    def _contents(
+        self, run: bytes, step: int, capture: Capture, stalled: bool, last: Contents | None = None
+    ) -> Contents:
         description = capture.describe()
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, run, root_of(capture)
-        alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
-        return Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
+        (saved_run, saved_step, saved_at_s), self._last_save = (
+            self._last_save,
+            (run, step, time.time()),
+        )
+        followed_at_s = saved_at_s if run == saved_run and step > saved_step else 0.0
+        alive_at_s = max(
+            self.entered_at_s, 0.0 if stalled else self.contributed_at_s or followed_at_s
+        )
+        when = self._unit, int(alive_at_s * 1000)
+        contents = Contents(description, *held, *own, *when, descent=self._descent_of(run))
+        return dataclasses.replace(contents, descent=outliving(contents, last, not stalled))

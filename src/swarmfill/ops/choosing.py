@@ -1,0 +1,194 @@
+"""Chooses the saved state from which a job that has lost every copy goes on, or says why none."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from swarmfill.descent import (
+    Descent,
+    are_related,
+    continuing,
+    gives_up,
+    is_later,
+    line_of,
+    succeeds,
+)
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.ops import looking
+from swarmfill.ops.wire import Empty, Flaws, Saved
+
+_NAMED = 8
+
+
+class Held(NamedTuple):
+    by: Empty
+    state: Saved
+
+    def __str__(self) -> str:
+        return f"{self.by.name} has step {self.state.step} in {self.state.where}"
+
+    @property
+    def key(self) -> tuple[str, int | None]:
+        """Everybody means the same by a bucket's URL."""
+        return self.state.where, None if "://" in self.state.where else self.by.life
+
+    @property
+    def flaws(self) -> Flaws:
+        return self.state.flaws or Flaws()
+
+    @property
+    def fitness(self) -> tuple[bool, bool, bool, int]:
+        role = self.state.role
+        return self.by.can_found, role != "beside", role == "current", self.by.life
+
+
+class Decision(NamedTuple):
+    reason: str
+    """What the others are waiting for."""
+    chosen: Held | None = None
+    descent: Descent = Descent()
+    """Of the run that is founded from it."""
+    unread: Sequence[Held] = ()
+    """Their holders must read these through before anything can be decided."""
+
+
+def decide(answers: looking.Answers, own: Empty) -> Decision:
+    """For answers of which none is from a run that can be joined."""
+    waiters = looking.waiters_in(answers)
+    if stopped := looking.groups_in(answers):
+        return Decision(_advice(stopped, [own, *waiters]))
+    if others := sorted(at for at, each in answers.items() if not isinstance(each, Empty)):
+        more = f" and {len(others) - _NAMED} more" * (len(others) > _NAMED)
+        why = "".join(
+            f". {each}".rstrip(".") for each in [*looking.refusals_in(answers).values()][:1]
+        )
+        return Decision(f"{', '.join(others[:_NAMED])}{more} may still hold the run{why}")
+    if differing := [each.name for each in waiters if each.neighbors != own.neighbors]:
+        return Decision(f"{differing[0]} lists other neighbors, and all need the same list")
+    if own.life not in {each.life for each in waiters}:
+        return Decision("this machine is not among its neighbors, so the list is not closed")
+    if objections := [each.objection for each in waiters if each.objection]:
+        return Decision(objections[0])
+    if not (held := _pooled(waiters)):
+        return Decision("nobody has a checkpoint, so the run has to be founded")
+    return _choose(held)
+
+
+def overtaking(group: GroupStatus, waiters: Iterable[Empty]) -> Held | None:
+    """A saved state that a recovery from this stopped run would drop."""
+    run = group.origin
+    later = [
+        each
+        for each in _pooled(waiters)
+        if are_related(each.state.run, run.run)
+        and not each.flaws.unusable
+        and (
+            succeeds(each.state, run)
+            or (each.state.step > group.step and not gives_up(run, each.state))
+        )
+    ]
+    return max(later, key=lambda each: each.state.step, default=None)
+
+
+def has_ended(group: GroupStatus, waiters: Iterable[Empty]) -> bool:
+    """Somebody has the note of the handover whose end this run's survivors have missed."""
+    theirs = (each.ballot.note for each in waiters if each.ballot)
+    return any(each.run == group.run and not each.is_provisional for each in theirs)
+
+
+def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> str:
+    by_step = sorted(stopped.items(), key=lambda each: -each[1].step)
+    for address, group in by_step:
+        if not (has_ended(group, waiters) or overtaking(group, waiters)):
+            return f"{address} holds a stopped run. Use `swarmfill recover` there"
+    address, group = by_step[0]
+    fact = overtaking(group, waiters) or "that run has been handed over"
+    return f"{address} holds step {group.step} of a stopped run, but {fact}. Restart that worker"
+
+
+def _pooled(waiters: Iterable[Empty]) -> list[Held]:
+    """What any file says of its line, or any reader of a bucket's checkpoint, holds for all."""
+    held = [Held(each, state) for each in waiters for state in each.states]
+    flaws = {each.key: each.state.flaws for each in held if each.state.flaws}
+    given_up = defaultdict[str, dict[str, None]](dict)
+    for _, state in held:
+        given_up[line_of(state)] |= dict.fromkeys(state.descent.given_up)
+
+    def pooled(each: Held) -> Held:
+        descent = replace(each.state.descent, given_up=(*given_up[line_of(each.state)],))
+        return Held(each.by, replace(each.state, descent=descent, flaws=flaws.get(each.key)))
+
+    return [*map(pooled, held)]
+
+
+def _choose(held: Sequence[Held]) -> Decision:
+    usable = [each for each in held if not each.flaws.unusable]
+    usable = [each for each in usable if not _is_ruined(each, usable)]
+    lines = {line_of(each.state): each.state for each in held}.values()
+    usable = [x for x in usable if not any(_displaces(line, x.state) for line in lines)]
+    distinct = {(x.run, x.step, x.descent, x.time_ms): x for _, x in usable}.values()
+    last = [x for x in usable if not any(is_later(each, x.state) for each in distinct)] or usable
+    best = max(last, key=lambda each: _worth(each, last), default=None)
+    rivals = [x for x in last if best and x.state.run != best.state.run and not _is_same(x, best)]
+    alike = [each for each in usable if best and _is_same(each, best)]
+    chosen = max(alike, key=lambda each: each.fitness, default=None)
+    # Reading a checkpoint through takes long, so the rest are read only if one has a flaw.
+    needed = held if any(each.flaws != Flaws() for each in held) else [chosen, *rivals[:1]]
+    readers = {x.key: x for x in sorted(filter(None, needed), key=lambda each: each.fitness)}
+    if unread := [each for each in readers.values() if each.state.flaws is None]:
+        return Decision(f"{unread[0]}, and is checking it", unread=unread)
+    if not (best and chosen):
+        bad = max(held, key=lambda each: (each.flaws != Flaws(), each.state.role == "current"))
+        return Decision(
+            f"{bad}, which is damaged or has gained NaN, and no sound state is left that was not "
+            "given up. Move it away, and put a sound checkpoint in its place"
+        )
+    if rivals:
+        return Decision(
+            f"{chosen}, and {rivals[0]}, of another run. Nothing tells which run you want, so move "
+            "away the checkpoint that you give up"
+        )
+    current = (x for x in usable if x.state.role == "current" and _are_related(x, chosen))
+    if sound := [each for each in current if each.flaws.infinite < chosen.flaws.infinite]:
+        return Decision(
+            f"{chosen}, which has gained infinity, and {sound[0]}. Move away the checkpoint that "
+            "you give up"
+        )
+    if not chosen.by.can_found:
+        return Decision(f"only {chosen}, the newest checkpoint. Copy it to a worker")
+    if chosen.state.role == "beside":
+        return Decision(
+            f"{chosen}, which is newer than any sound current checkpoint. Put it in that one's "
+            "place, or move it away"
+        )
+    descent = continuing(best.state, (each.state for each in held))
+    return Decision(f"{chosen.by.name} is to restore the run", chosen, descent)
+
+
+def _displaces(one: Saved, other: Saved) -> bool:
+    """Even a damaged file shows what was given up."""
+    return gives_up(one, other) and not gives_up(other, one)
+
+
+def _is_ruined(one: Held, others: Iterable[Held]) -> bool:
+    read = (each for each in others if each.state.flaws and _are_related(each, one))
+    return bool(one.flaws.nan) and any(each.flaws.nan < one.flaws.nan for each in read)
+
+
+def _worth(one: Held, others: Sequence[Held]) -> tuple[object, ...]:
+    """Copies of one step can differ, if a bit has flipped in one."""
+    alike = sum(_is_same(one, each) and each.state.role != "beside" for each in others)
+    return one.state.step, one.state.confirmed, alike, one.fitness
+
+
+def _is_same(one: Held, other: Held) -> bool:
+    ours, theirs = one.state, other.state
+    return (ours.step, ours.root) == (theirs.step, theirs.root) and _are_related(one, other)
+
+
+def _are_related(one: Held, other: Held) -> bool:
+    return are_related(one.state.run, other.state.run)

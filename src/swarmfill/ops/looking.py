@@ -1,0 +1,108 @@
+"""How a machine that is in no run asks the others what they hold."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+
+from swarmfill.errors import CredentialsError, SwarmfillError
+from swarmfill.group.events import Stage
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import OtherRun, TurnedAway
+from swarmfill.ops import wire
+from swarmfill.ops.notes import Note
+
+log = logging.getLogger(__name__)
+
+PATIENCE_S, _AT_ONCE = 5.0, 64
+
+Answer = wire.Message | TurnedAway | None
+Answers = Mapping[str, Answer]
+"""By address. None where nothing answered."""
+
+
+def can_be_joined(group: GroupStatus) -> bool:
+    has_stopped = group.stall_cause in STOPPED_FOR_GOOD or group.handover is Stage.ENDED
+    return bool(group.run) and not has_stopped
+
+
+async def ask(address: str, credentials: Credentials, question: wire.AskEmpty) -> Answer:
+    try:
+        return await wire.ask(address, credentials, question, wire.Message, PATIENCE_S)
+    except SwarmfillError as error:
+        log.debug("%s", error)
+        return error if isinstance(error, TurnedAway) else None
+
+
+def require_accepted(credentials: Credentials, answers: Mapping[str, object]) -> None:
+    """Raises `CredentialsError` if the refusals are this machine's fault, which no wait mends."""
+    credentials.check(credentials.name)
+    if credentials.identity.expires_at_s < time.time():
+        Credentials.load(credentials.folder)  # It raises, unless a renewal has just come.
+    foreign = [each for each in answers.values() if isinstance(each, OtherRun)]
+    names = {getattr(x, "name", "") for x in answers.values() if isinstance(x, wire.Message)}
+    if 2 * len(foreign) > len(answers) and names <= {credentials.name}:
+        raise CredentialsError(str(foreign[0]))
+
+
+def refusals_in(answers: Answers) -> dict[str, TurnedAway]:
+    return {at: each for at, each in answers.items() if isinstance(each, TurnedAway)}
+
+
+async def look(
+    addresses: Iterable[str],
+    credentials: Credentials,
+    ask_one: Callable[[str], Awaitable[Answer]],
+    is_wanted: Callable[[GroupStatus], bool],
+) -> tuple[list[str], Answers]:
+    """Some members of a wanted run, as soon as one answers, and the answers so far."""
+    turns, answers = asyncio.Semaphore(_AT_ONCE), dict[str, Answer].fromkeys(addresses)
+
+    async def in_turn(address: str) -> str:
+        async with turns:
+            answers[address] = await ask_one(address)
+        return address
+
+    asks = [asyncio.create_task(in_turn(address)) for address in answers]
+    try:
+        for coming in asyncio.as_completed(asks):
+            answer = answers[address := await coming]
+            if isinstance(answer, wire.Status) and answer.group.run and is_wanted(answer.group):
+                others = {each.address for each in answer.group.members if not each.undialable}
+                return [*dict.fromkeys((address, *filter(others.__contains__, answers)))], answers
+        require_accepted(credentials, answers)
+        return [], answers
+    finally:
+        for each in asks:
+            each.cancel()
+        await asyncio.gather(*asks, return_exceptions=True)
+
+
+async def glance(
+    addresses: Iterable[str], credentials: Credentials, is_wanted: Callable[[GroupStatus], bool]
+) -> tuple[list[str], Answers]:
+    """A `look` by one that takes no part in a vote."""
+    return await look(
+        addresses, credentials, lambda at: ask(at, credentials, wire.AskEmpty()), is_wanted
+    )
+
+
+def groups_in(answers: Answers) -> dict[str, GroupStatus]:
+    return {at: x.group for at, x in answers.items() if isinstance(x, wire.Status) and x.group.run}
+
+
+def waiters_in(answers: Answers) -> list[wire.Empty]:
+    return [each for each in answers.values() if isinstance(each, wire.Empty)]
+
+
+def notes_in(answers: Answers) -> list[Note]:
+    waiting = (each for each in answers.values() if isinstance(each, wire.Empty | wire.Candidate))
+    return [each.ballot.note for each in waiting if each.ballot]
+
+
+def states_in(answers: Answers) -> list[wire.Saved]:
+    return [state for each in waiters_in(answers) for state in each.states]

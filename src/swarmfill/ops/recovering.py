@@ -1,0 +1,40 @@
+"""What `recover` learns from the machines that hold no state, just before it starts a run."""
+
+from __future__ import annotations
+
+from swarmfill.config import Config
+from swarmfill.descent import Descent, choosing, continuing
+from swarmfill.errors import SwarmfillError
+from swarmfill.group.events import Stage
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.recovery import require_no_handover
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import looking, notes, wire
+from swarmfill.ops.choosing import has_ended, overtaking
+
+
+async def descent_of_recovery(
+    config: Config, credentials: Credentials, stopped: GroupStatus, is_chosen: bool
+) -> Descent:
+    """Raises `SwarmfillError` if the run has gone on, unless its survivor `is_chosen` by name."""
+    addresses = (*(each.address for each in stopped.members), *config.neighbors)
+    _, answers = await looking.glance(addresses, credentials, lambda _: False)
+    waiters, states = looking.waiters_in(answers), looking.states_in(answers)
+    votes = any(isinstance(x, wire.Candidate) and _follows(x, stopped) for x in answers.values())
+    is_noted = any(each.run == stopped.run for each in notes.shared(config).values())
+    if votes or is_noted or has_ended(stopped, waiters):
+        require_no_handover(Stage.ENDED, False)
+    if not (later := overtaking(stopped, waiters)):
+        return continuing(stopped.origin, states)
+    if is_chosen:
+        return choosing(stopped.origin, states)
+    raise SwarmfillError(
+        f"The survivors are at step {stopped.step}, but {later}, a later checkpoint. Restart them, "
+        f"and the job goes on from that. To give it up instead, pass `--from {stopped.name}`. "
+        "Nothing was changed."
+    )
+
+
+def _follows(candidate: wire.Candidate, stopped: GroupStatus) -> bool:
+    is_provisional = bool(candidate.ballot and candidate.ballot.note.is_provisional)
+    return candidate.run == stopped.run and not is_provisional

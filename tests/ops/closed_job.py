@@ -1,0 +1,216 @@
+"""A job like deploy/train.py's under `--closed`, whose group is a model that knows the truth."""
+
+import asyncio
+import dataclasses
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+
+import swarmfill
+from swarmfill import checkpoint
+from swarmfill.checkpoint import ancestry
+from swarmfill.descent import Descent, Origin
+from swarmfill.group.events import Handover, Stage, Standing
+from swarmfill.ops import handover as sidecar
+from swarmfill.ops import notes
+from swarmfill.state.tree import Tree
+from swarmfill.worker import restarting
+from swarmfill.worker.saving import handover, resuming, starts
+from swarmfill.worker.saving.saver import Saver
+from tests.ops.stage import Machine, wait_for
+from tests.ops.statuses import report_of, status_of
+
+
+@dataclasses.dataclass(eq=False)
+class Run:
+    run: bytes
+    descent: Descent
+    step: int
+    parent: "Run | None"
+    members: list = dataclasses.field(default_factory=list)
+    has_stopped: bool = False
+    has_saved: bool = False
+    replaces: tuple = ()
+    """The runs that a person gave up for this one."""
+
+    @property
+    def is_live(self):
+        return bool(self.members) and not self.has_stopped
+
+    def descends_from(self, other):
+        return self is other or bool(self.parent and self.parent.descends_from(other))
+
+
+class Job:
+    def __init__(self, folder, dice):
+        self.folder, self.dice = folder, dice
+        self.names = "abcde"[: dice.randint(2, 5)]
+        skews_s = dice.choice([[0], [-20, 0, 20], [-90_000, 0, 7200]])
+        self.machines = {name: Machine(name, dice.choice(skews_s)) for name in self.names}
+        self.shares_notes, self.shares_file = dice.random() < 0.5, dice.random() < 0.5
+        self.runs, self.savers, self._first_steps, self.violations = {}, {}, {}, []
+        self.told_to_found, self.goes_back = {"a"}, set()
+        for name in self.names:
+            self.file(name).parent.mkdir(exist_ok=True)
+
+    def config(self, name):
+        kept = self.folder / ("notes" if self.shares_notes else f"notes-{name}")
+        everybody = [f"{each}:1" for each in self.names]
+        terms = {"neighbors": everybody, "handover_folder": kept, "founder_wait_s": 15}
+        return swarmfill.Config(credentials=name, listen=f"{name}:1", **terms)
+
+    def file(self, name):
+        return self.folder / ("saved" if self.shares_file else f"saved-{name}") / "c.safetensors"
+
+    def notes(self, name):
+        return notes.folder_of(self.config(name), name)
+
+    @property
+    def live(self):
+        return next((each for each in self.runs.values() if each.is_live), None)
+
+    def run_of(self, name):
+        return next((each for each in self.runs.values() if name in each.members), None)
+
+    def start(self, name):
+        if not self.machines[name].process:
+            self.machines[name].start(lambda: self._supervised(name))
+
+    async def stop(self, name, saves):
+        if run := self.run_of(name):
+            if saves:
+                self.save(name)
+            run.members.remove(name)
+            run.has_stopped |= not saves and len(run.members) < 2
+        await self.machines[name].kill()
+
+    def save(self, name):
+        run = self.run_of(name)
+        with self.machines[name].acting():
+            self._published(name, run).save(self.file(name), stalled=run.has_stopped)
+        run.has_saved = True
+
+    def train(self, run):
+        run.step += self.dice.randint(1, 40)
+        for name in run.members:
+            with self.machines[name].acting():
+                self.savers[name].contributed_at_s = swarmfill.worker.saving.saver.time.time()
+
+    async def hand_over(self, run):
+        """Some die before their note or their copy, and one may miss the end and stay behind."""
+        names = self.dice.sample(run.members, len(run.members))
+        addresses = tuple(f"{each}:1" for each in names)
+        terms = (names[0],), 0, 8, (), Stage.ENDED, b"", len(names), addresses
+        end = Handover(*terms, tuple(names), tuple(names[1:]))
+        place = True, True, 0, len(names), len(names)
+        standing = Standing(run.run, run.step, "mean", *place, handover=end, descent=run.descent)
+        members = {each: SimpleNamespace(address=f"{each}:1") for each in names}
+        known = {"members": members, "voters": names, "ranked": names, "witnesses": tuple}
+        view = SimpleNamespace(**msgspec.structs.asdict(standing) | known)
+        run.has_stopped = True
+        fates = self.dice.choices(["saves", "no copy", "no note", "stays"], [9, 1, 1, 1], k=5)
+        for name, fate in zip(names, fates, strict=False):
+            sidecar.enlist(folder := self.notes(name), view)
+            if fate in ("saves", "no copy"):
+                before = {path: path.read_bytes() for path in folder.glob("*.safetensors")}
+                with self.machines[name].acting():
+                    saver = self._published(name, run)
+                    handover.save(self.config(name), name, saver, standing, bool, False)
+                if fate == "no copy":
+                    (folder / notes.read(folder).file).unlink()
+                    for path, data in before.items():
+                        path.write_bytes(data)
+            run.has_saved |= fate == "saves"
+        for name, fate in zip(names, fates, strict=False):
+            if fate != "stays":
+                await self.stop(name, saves=False)
+
+    def begin(self, parent, step, descent, names):
+        if self.live:
+            self.violations.append(f"{names[0]} starts a second run")
+        family = parent.run[8:] if parent else self.dice.randbytes(8)
+        run = Run(self.dice.randbytes(8) + family, descent, step, parent)
+        if names[0] in self.goes_back:
+            run.replaces = tuple(self.runs.values())
+        elif parent:
+            self._judge(parent, step)
+        self.goes_back.clear()
+        self.runs[run.run] = run
+        for name in names:
+            self._enter(name, run)
+
+    def status(self, name, run):
+        cause = "majority" if run.has_stopped else ""
+        first_step = self._first_steps[run.run]
+        known = {"step": run.step, "first_step": first_step, "descent": run.descent}
+        status = status_of(report_of(name), run.members, stall_cause=cause, **known)
+        group = msgspec.structs.replace(status.group, run=run.run.hex())
+        return msgspec.structs.replace(status, group=group)
+
+    def _judge(self, parent, step):
+        given_up = {x for each in self.runs.values() if each.has_saved for x in each.replaces}
+        if parent in given_up:
+            self.violations.append(f"a run starts from step {step} of one that was given up")
+        for path in sorted(self.folder.rglob("*.safetensors")):
+            saved = checkpoint.read(path, "judge")[0]
+            run = self.runs[saved.run]
+            if saved.step > step and run not in given_up and run.descends_from(parent):
+                self.violations.append(f"a run starts from step {step}, behind {path}")
+
+    def _published(self, name, run):
+        self.savers[name].publish(run.step, Tree(self._state(run)).capture())
+        return self.savers[name]
+
+    def _state(self, run):
+        while run and run.parent and run.step == self._first_steps[run.run]:
+            run = dataclasses.replace(run.parent, step=run.step)
+        return {"w": np.array([*run.run, run.step] if run else [0] * 17, np.float32)}
+
+    def _enter(self, name, run):
+        async def serve(link):
+            link.send(self.status(name, run))
+
+        run.members.append(name)
+        self._first_steps.setdefault(run.run, run.step)
+        self.machines[name].serve = serve
+        sidecar.note_entered(self.notes(name), Origin(run.run, run.descent), is_draining=False)
+        own = SimpleNamespace(name=name, revocations=SimpleNamespace(reread=bool, entries=()))
+        self.savers[name] = Saver(own, "step", lambda: run.run, descent_of=lambda _: run.descent)
+
+    def _supervised(self, name):
+        while True:
+            try:
+                return self._program(name, self.config(name))
+            except swarmfill.JoinRefused:
+                wait_for(asyncio.sleep(2))
+
+    def _program(self, name, config):
+        def linger():
+            wait_for(asyncio.sleep(8 * self.dice.random() ** 3))
+
+        def restore(path, note=None):
+            step = swarmfill.restore(self._state(None), path)
+            linger()
+            return step
+
+        def found(step):
+            held = ancestry.ancestor_at(step)
+            descent = starts.under_way(config).descent_from(held)
+            self.begin(held and self.runs[held.run], step, descent, [name])
+
+        def join(config=None):
+            linger()
+            if not self.live:
+                raise swarmfill.JoinRefused("there is no run")
+            self._enter(name, self.live)
+
+        founds = name in self.told_to_found and swarmfill.should_found(config, closed=True)
+        self.told_to_found.discard(name)
+        step = None
+        if founds or swarmfill.should_restore(config, self.file(name)):
+            step = restore(self.file(name)) if self.runs else 0
+        linger()
+        own = join if step is None else lambda: found(step)
+        ways = own, restore, lambda _, note: found(note.step), join, None, step, restarting.own_port
+        resuming.enter(config, resuming.Ways(*ways))

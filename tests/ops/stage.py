@@ -1,0 +1,194 @@
+"""Plays the real code that starts a worker on a seeded clock and network.
+
+Each process is a thread, and only one runs at a time. Notes and checkpoints are real files.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import selectors
+import threading
+from types import SimpleNamespace
+
+import msgspec
+
+from swarmfill.checkpoint import ancestry
+from swarmfill.net import files
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import election, restart, take_over, wire
+from swarmfill.worker import restarting
+from swarmfill.worker.saving import saver, starts
+
+_EPOCH_S = 1.7e9
+_machine = contextvars.ContextVar("machine")
+
+
+class Killed(BaseException):
+    pass
+
+
+class Loop(asyncio.SelectorEventLoop):
+    """It skips every wait."""
+
+    def __init__(self):
+        self.now = 0.0
+
+        class Selector(selectors.SelectSelector):
+            def select(_, timeout=None):
+                assert timeout is not None, "nothing is left to happen"
+                self.now += timeout
+                return []
+
+        super().__init__(Selector())
+
+    def time(self):
+        return self.now
+
+
+class Machine:
+    def __init__(self, name, skew_s):
+        self.name, self.skew_s = name, skew_s
+        self.serve = self.process = None
+        self.awake = asyncio.Event()
+        self.awake.set()
+
+    @contextlib.contextmanager
+    def acting(self):
+        token = _machine.set(self)
+        try:
+            yield
+        finally:
+            _machine.reset(token)
+
+    def start(self, program):
+        with self.acting():
+            self.process = asyncio.create_task(self._drive(program))
+
+    async def kill(self):
+        self.awake.set()
+        process, self.process = self.process, None
+        if process:
+            process.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await process
+        self.serve = None
+
+    async def _drive(self, program):
+        thread, held = Thread(program), {}
+        try:
+            outcome = None
+            while True:
+                await self.awake.wait()
+                ancestry._held = held
+                if (coroutine := thread.resume(outcome)) is None:
+                    return
+                try:
+                    outcome = await coroutine
+                except Exception as error:
+                    outcome = error
+        finally:
+            if not thread.has_ended:
+                thread.resume(Killed())
+
+
+class Thread(threading.Thread):
+    """Runs only within `resume`, which returns the next coroutine that it waits for."""
+
+    def __init__(self, program):
+        super().__init__(target=contextvars.copy_context().run, args=(self._main, program))
+        self._mine, self._theirs = threading.Semaphore(0), threading.Semaphore(0)
+        self._passed, self.has_ended, self.daemon = None, False, True
+        self.start()
+
+    def resume(self, outcome):
+        self._passed = outcome
+        self._mine.release()
+        return self._take(self._theirs)
+
+    def wait_for(self, coroutine):
+        self._passed = coroutine
+        self._theirs.release()
+        return self._take(self._mine)
+
+    def _take(self, turn):
+        turn.acquire()
+        if isinstance(self._passed, BaseException):
+            raise self._passed
+        return self._passed
+
+    def _main(self, program):
+        try:
+            self._take(self._mine)
+            self._passed = program()
+        except BaseException as error:
+            self._passed = None if isinstance(error, Killed) else error
+        self.has_ended = True
+        self._theirs.release()
+
+
+def wait_for(coroutine):
+    return threading.current_thread().wait_for(coroutine)
+
+
+def install(patch, loop, machines, dice):
+    """Replaces the sockets, the clocks, the certificates and the disk's syncs."""
+
+    async def delay():
+        await asyncio.sleep(0.001 + 2 * dice.random() ** 12)
+
+    async def ask(address, credentials, request, kind, patience_s=wire.PATIENCE_S):
+        asker, there, answers = _machine.get(), machines.get(address[0], Machine("", 0)), []
+
+        async def receive(decoder):
+            return decoder.decode(msgspec.msgpack.encode(request)), b""
+
+        await asker.awake.wait()
+        try:
+            async with asyncio.timeout(patience_s):
+                await delay()
+                await there.awake.wait()
+                if not there.serve:
+                    raise wire.NobodyListens(address)
+                link = SimpleNamespace(peer=credentials, receive=receive, send=answers.append)
+                await there.serve(link)
+                await delay()
+        except TimeoutError:
+            raise wire.NoAnswer(address) from None
+        await asker.awake.wait()
+        if isinstance(answer := answers[0], wire.Refused):
+            raise wire.NoAnswer(answer.reason)
+        if isinstance(answer, wire.Status):
+            return answer
+        return msgspec.msgpack.decode(msgspec.msgpack.encode(answer), type=type(answer))
+
+    @contextlib.contextmanager
+    def own_port(config):
+        own = _machine.get()
+        assert not own.serve
+
+        def handle(service=None, serve=None):
+            own.serve = serve
+
+        yield SimpleNamespace(handle=handle, start=bool, close=handle)
+
+    async def in_background(work):
+        await delay()
+        return work()
+
+    def credentials(name):
+        return SimpleNamespace(
+            name=str(name), check=bool, identity=SimpleNamespace(expires_at_s=1e12)
+        )
+
+    clock = SimpleNamespace(time=lambda: _EPOCH_S + loop.time() + _machine.get().skew_s)
+    for module in election, restart, saver, take_over:
+        patch.setattr(module, "time", clock)
+    patch.setattr(restart, "secrets", SimpleNamespace(randbits=dice.getrandbits))
+    patch.setattr(wire, "ask", ask)
+    patch.setattr(restarting, "own_port", own_port)
+    patch.setattr(starts, "run", wait_for)
+    patch.setattr(starts, "in_background", in_background)
+    patch.setattr(starts, "_declared", {})
+    patch.setattr(ancestry, "_held", {})
+    patch.setattr(Credentials, "load", credentials)
+    patch.setattr(files, "sync", bool)
