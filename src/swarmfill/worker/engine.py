@@ -673,6 +673,8 @@ class Engine:
         self.sidecar.tell(pipe.Figures(figures, self.meter.read(time.monotonic()), join))
 
     def _pull(self, pull: effects.Pull) -> effects.Loaded | events.Behind:
+        if self._reseeder.is_chosen:
+            pull = dataclasses.replace(pull, keeps_seeded=True)
         reuse = self._config.reuse_state or self.life.pulls > 0 or pull.run is not None
         self._release_puller()
         self._account.begin_pull()
