@@ -1,34 +1,33 @@
-# Leavers are killed before heirs on slow downlinks have the votes or the last step
+# Leavers were killed before heirs on slow downlinks had the votes or the last step
 
-Subject: Group. Rank 1. Limit.
+Subject: Group. Rank 1. Fixed.
 
 **Found by** an independent test of the fixes to the group, by a model. Of five members with updates of 4 MB, two had downlinks of
 2 Mbit/s. The other three got SIGTERM, and SIGKILL 10 s later. The run stopped with 2 of 5 voters. The leavers had been told of step 17,
-and the survivors held step 16. bd4d5ae does the same.
+and the survivors held step 16.
 
-**Cause.** The three fast voters are a majority, so they confirm a step that the heirs lack. Its update takes 16 s to cross, and the
-record that hands the votes over comes after it. In the simulator that record is decided 1.2 s after the notice and the leavers linger,
-but the kill loses what they have yet to send.
+**Cause.** The three fast voters were a majority, so they confirmed a step that the heirs lacked. Its update took 16 s to cross, and the
+record that handed the votes over came after it.
 
-**When.** The notice was moved through a step by the second, with updates that take 16 s. With a notice of 10 s, the run stops if it
-comes in the first 6 s of the crossing. With one of 25 s it never does. So only a notice that is shorter than the rest of the crossing fails.
+**Fix.**
 
-**Tried.** The update cannot cross within the notice, so a step was counted as chosen only once every voter that is heard had voted.
+- An update of 16 KiB or more that goes by tree is spread first. No voter accepts it until every member that took part in the step, and is
+  still heard, holds it. That includes members with no vote. Each says so to its parent, and the heads say so to the voters.
+- If a voter leaves or dies while an update has been spreading for 1.5 s, the leader withdraws it with a new ballot, and changes the voters
+  first. Accepting late and opening a ballot are both plain Paxos, so agreement does not depend on either rule.
+- A record with no update overtakes a payload on a connection of its own, as [votes do](vote-waits-behind-a-gradient.md).
+- A sum in stripes was proposed once two members held the total. It now takes two thirds of them.
 
-| rule, for 39 moments of a notice of 10 s | a confirmed step is lost | the run stops | a step with `aaabc` as regions |
-| --- | --- | --- | --- |
-| A majority | 11 | 12 | 0.287 s |
-| Every voter that is heard | 0 | 12 | 0.326 s |
+On real processes, the case above lost step 16 and stopped at 22d16f27. It now loses nothing, and the heirs go on.
 
-It was not kept. The run stops just as often, since a majority has accepted the step and the heirs may put no other in its place. It does
-nothing for heirs without a vote, it puts the slowest voter into every step, and
-`test_links_that_heal_one_after_another_cost_nobody_its_place` failed with it. [Votes that overtake](vote-waits-behind-a-gradient.md) do
-not help either: the heirs need the update itself.
+**What lost.** Counting a step as chosen only once every heard voter had voted lost no step in 39 simulated moments, against 11. But the run
+stopped in 12 either way, and it did nothing for heirs without a vote. Never proposing a striped sum early made one stuck stream cost
+5.7 s, where it costs under 3. Letting only the leader say that an update has spread cost a second crossing.
 
-What is left is to spread an update first, accept it only once the heirs hold it, and withdraw it at a notice. That changes how every step
-is agreed, and was not built. An heir also asks a second member for an update that is slow to come, which then shares its downlink.
+**Cost.** A step by tree crosses between regions four times instead of three, and an admission that meets it waits that much longer. A sum
+in stripes loses the crossing that its [early proposal](../early-plans.md) saved. A withdrawn update is sent again. Links that heal one
+after another now get 4 s instead of 2.5, since a dial that has just failed is repeated only after 3.9 s.
 
-**Test.** `tests/lab/simulator/test_safe_stops.py::test_leavers_that_are_killed_while_the_heirs_downlinks_are_full_cost_one_step`
+**What remains** is [a member that the group does not wait for](unawaited-heir-lacks-the-last-steps.md).
 
-The simulator used to deliver all that a killed process had queued. It now loses that, as
-`tests/lab/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued` shows. Its random stories have no links as slow as this.
+**Test.** `tests/lab/simulator/test_slow_heirs.py`

@@ -153,6 +153,8 @@ class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """Everybody at or below the sender holds the plan's total."""
     lacks: bool = False
     """The next record was offered without its update, which the sender does not hold."""
+    spread: Ballot = NO_BALLOT
+    """The ballot whose update has reached all whom it waits for, at or below the sender."""
     call: Count = 0
     """The number of the leader's roll call."""
     present: Count = 0
@@ -315,12 +317,15 @@ Ballots = Prepare | Promise | Vote
 
 
 class Aside(Message, frozen=True):
-    """A copy of a vote or a failure report, sent on its own connection to overtake a payload."""
+    """A copy of what a change of voters needs, sent on its own connection to overtake a payload."""
 
     at: Seconds
     failed: tuple[Text, ...]
     """The probed members that did not answer the sender."""
     ballots: Ballots | None
+    record: Offer | Decided | None = None
+    """The receiver's next record, if that has no update."""
+    probe: tuple[Text, ...] = ()
 
 
 class Start(Message, frozen=True):

@@ -32,6 +32,24 @@ def leave_after_a_step(world, names):
     return step
 
 
+def with_a_slow_standby(world, gbps):
+    """It has just begun to receive an update that w0 has applied. No step waits for a standby."""
+    spare = world.join(Host("spare"), standby=True)
+    world.timeline.run(5)
+    next_step(world)
+    world.timeline.run(0.1)
+    slow_down(world, ["spare"], gbps)
+    step = view(world).step + 1
+    run_briskly_until(world, lambda: world.workers["w0"].step == step)
+    return spare, step
+
+
+def leaves_a_slow_standby_behind(world):
+    spare, step = with_a_slow_standby(world, 0.04)
+    world.leave("w0")
+    return spare, step
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("regions", ["a", "aaa"])
 def test_a_standby_gets_the_last_step_of_workers_that_leave(regions, seed):
@@ -45,14 +63,13 @@ def test_a_standby_gets_the_last_step_of_workers_that_leave(regions, seed):
 
 
 def test_a_leaver_stays_for_as_long_as_the_last_update_is_moving():
-    slow = [replace(each, gbps=0.04) for each in hosts("aa")]
-    world = group(slow, reduction="gather", update_bytes=20_000_000)
-    step = leave_after_a_step(world, ["w0"])
+    world = group("a", reduction="gather", update_bytes=40_000_000)
+    spare, step = leaves_a_slow_standby_behind(world)
     world.timeline.run(LEAVE_S + 1)
     assert not world.workers["w0"].sidecar.lane.dead
     world.timeline.run(30)
     assert world.workers["w0"].sidecar.lane.dead
-    assert world.workers["w1"].step > step
+    assert spare.step >= step
 
 
 def test_a_leaver_from_which_nothing_is_taken_goes():
@@ -80,19 +97,14 @@ def test_voters_may_leave_while_gradients_take_long_to_cross(leavers):
 
 
 def test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too():
-    world = group("aa", reduction="gather", update_bytes=20_000_000)
+    world = group("aa", reduction="gather", update_bytes=40_000_000)
     world.join(Host("w2"))
     take_steps(world, 8)
     world.pause("w0", 6)
     take_steps(world, 30)
     world.leave("w1"), world.leave("w2")
     take_steps(world, 3)
-    world.join(Host("w3"))
-    take_steps(world, 8)
-    assert view(world).voters == ("w0",) and len(view(world).ranked) == 2
-    for each in world.live():
-        each.sidecar.host = replace(each.sidecar.host, gbps=0.04)
-    leave_after_a_step(world, ["w0"])
+    leaves_a_slow_standby_behind(world)
     world.timeline.run(LEAVE_S + 1)
     assert not world.workers["w0"].sidecar.lane.dead
 
@@ -151,7 +163,7 @@ def test_leavers_that_see_no_payload_stay_until_an_heir_has_answered(frozen):
     for name in ("w0", "w1", "w2"):
         world.leave(name)
     world.timeline.run(90)
-    assert view(world).step > step + 3
+    assert all(world.workers[name].step >= step + 3 for name in {"w3", "w4"} - {frozen})
     assert all(world.workers[name].sidecar.lane.dead for name in ("w0", "w1", "w2"))
 
 
@@ -218,11 +230,8 @@ def test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_fu
 
 
 def test_a_kill_loses_what_was_still_queued():
-    world = group("aa", update_bytes=4_000_000)
-    next_step(world)
-    slow_down(world, ["w0"], 0.01)
-    step = view(world).step + 1
-    run_briskly_until(world, lambda: world.workers["w0"].step == step)
+    world = group("a", update_bytes=4_000_000)
+    spare, step = with_a_slow_standby(world, 0.01)
     world.kill("w0")
     world.timeline.run(20)
-    assert world.workers["w1"].step < step
+    assert spare.step < step

@@ -280,7 +280,7 @@ def test_a_newcomer_with_no_link_to_the_proposer_is_not_evicted_before_it_can_sa
         joiner = world.join(Host("far", nat="B", rejects=True), [last])
         world.timeline.run(25)
         views = world.checker.runs[view(world).run].views.values()
-        assert len({each.members["far"] for each in views if "far" in each.members}) <= 2
+        assert len({each.members["far"] for each in views if "far" in each.members}) == 1
         assert joiner.training
         assert view(world).proposer == last
 

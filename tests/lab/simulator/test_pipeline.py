@@ -19,9 +19,9 @@ def node(world, name):
     return world.workers[name].sidecar.node
 
 
-def step_being_voted_on():
+def step_being_voted_on(**job):
     """w0 leads, far from the other voters. w5 and w6 stand by beside it."""
-    world = group("abbcc")
+    world = group("abbcc", **job)
     for host in hosts("aa", first=5):
         world.join(host, standby=True)
     take_steps(world, 10)
@@ -33,7 +33,7 @@ def step_being_voted_on():
 
 
 def admission_takes_one_vote():
-    world, _ = step_being_voted_on()
+    world, _ = step_being_voted_on(update_bytes=8 << 10)  # A bulky one spreads before its vote.
     began = world.timeline.now
     world.workers["w5"].promote()
     run_briskly_until(world, lambda: node(world, "w5").member)

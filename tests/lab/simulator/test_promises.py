@@ -20,10 +20,11 @@ from tests.lab.simulator.staging import (
 )
 
 
-def test_a_step_crosses_regions_three_times():
-    world = group("abcd" * 12, step_s=0.0)
+@pytest.mark.parametrize(("update_bytes", "crossings"), [(8 << 10, 3), (256 << 10, 4)])
+def test_a_step_crosses_regions_three_times_and_a_bulky_one_four(update_bytes, crossings):
+    world = group("abcd" * 12, step_s=0.0, update_bytes=update_bytes)
     take_steps(world, 8)
-    assert statistics.median(gaps_s(world)) < 0.2 + 3.5 * 0.04
+    assert statistics.median(gaps_s(world)) < 0.2 + (crossings + 0.5) * 0.04
 
 
 def test_bulk_traffic_for_a_mean_does_not_grow_with_the_group():
@@ -136,7 +137,7 @@ def test_a_member_behind_a_slow_link_neither_leads_nor_relays(slow):
     take_steps(world, 10)
     assert view(world).slow == (slow,) and view(world).proposer != slow
     assert slow not in [names[0] for names in view(world).trees.values()]
-    assert gaps_s(world)[-1] < 0.7
+    assert gaps_s(world)[-1] < 0.7 + world.network.far_s / 2  # It says that it has the update.
 
 
 def test_a_learner_that_cannot_keep_up_is_told_and_holds_nobody_up():

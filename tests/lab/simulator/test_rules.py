@@ -79,7 +79,7 @@ def old_run_meets_the_recovered_one():
 
 
 def offer_arrives_without_its_update():
-    world = group("abb")
+    world = group("abb", update_bytes=8 << 10)  # So small, it is accepted as it arrives.
     leader = world.workers["w0"].sidecar.node.replica
     run_briskly_until(world, lambda: leader.proposal and leader.proposal.payload)
     offer = Offer(leader.proposal.ballot, leader.proposal.record)

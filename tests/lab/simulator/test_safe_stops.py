@@ -4,9 +4,6 @@ from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
     group,
-    next_step,
-    run_briskly_until,
-    slow_down,
     take_steps,
     view,
 )
@@ -20,30 +17,6 @@ def assert_stops_until_recovered(world, least_step):
     world.timeline.run(30)
     take_steps(world, 5)
     assert world.whole() and {each.name for each in world.live()} == survivors
-
-
-def test_leavers_that_are_killed_while_the_heirs_downlinks_are_full_cost_one_step():
-    """The record that hands the votes over is queued behind the update."""
-    world = group("abcde", update_bytes=4_000_000)
-    leavers, heirs = ["w0", "w1", "w2"], ["w3", "w4"]
-    next_step(world)
-    step = view(world).step + 1
-    # A simulated link is as slow both ways, so it slows only once the gradients have crossed.
-    replicas = [world.workers[name].sidecar.node.replica for name in heirs]
-    world.timeline.run(0.1)
-    run_briskly_until(world, lambda: all(each.round.entered for each in replicas))
-    slow_down(world, heirs, 0.002)
-    world.fault("two links", "are slow")
-    run_briskly_until(world, lambda: all(world.workers[name].step >= step for name in leavers))
-    for name in leavers:
-        world.leave(name)
-    world.timeline.run(10)
-    for name in leavers:
-        if not world.workers[name].sidecar.lane.dead:
-            world.kill(name)
-    slow_down(world, heirs, 25.0)
-    world.timeline.run(30)
-    assert_stops_until_recovered(world, step - 1)
 
 
 def test_the_largest_labs_death_while_the_only_open_member_hangs_needs_a_recovery():

@@ -179,10 +179,9 @@ def briskly():
     return statistics.median(gaps_s(world, -7))
 
 
-@pytest.mark.parametrize("rule", ["foresee", "_may_hurry"])
-def test_an_early_plan_and_an_early_proposal_each_save_a_crossing(rule, monkeypatch):
+def test_an_early_plan_saves_a_crossing(monkeypatch):
     usual_s = briskly()
-    monkeypatch.setattr(SumCoordinator, rule, lambda *_: None)
+    monkeypatch.setattr(SumCoordinator, "foresee", lambda *_: None)
     assert briskly() > usual_s + 0.035
 
 

@@ -43,7 +43,7 @@ def test_joiners_that_list_each_other_as_neighbors_are_a_swarm_too(monkeypatch):
 
 
 def with_a_standby(monkeypatch, **job):
-    refill = Refill(monkeypatch, 0, **job)
+    refill = Refill(monkeypatch, 0, update_bytes=8 << 10, **job)
     standby = refill.world.join(Host("spare", "z"), refill.members[:1], standby=True)
     refill.world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
     refill.world.timeline.run(1)

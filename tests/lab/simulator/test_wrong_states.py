@@ -125,7 +125,7 @@ def newcomers_differ_late(hang=None):
 
 def senior_proven_member_is_in_repair_as_two_programs_part():
     """The others are two against two, and its repair is slow, if most of them agree at all."""
-    world = group("aaa", transfer_s=1.5)
+    world = group("aaa", transfer_s=1.5, update_bytes=8 << 10)
     for number in (3, 4):
         world.join(Host(f"w{number}", differs_at=20))
     world.fault("the joiners", "have an apply that differs from step 20")
@@ -156,7 +156,7 @@ def standby_breaks_a_pairs_tie():
 
 
 def third_member_is_away_as_a_bit_flips():
-    world = group("aaa")
+    world = group("aaa", update_bytes=8 << 10)
     take_steps(world, 3)
     next_step(world)
     world.pause("w2", 10.0)

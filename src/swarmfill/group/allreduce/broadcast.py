@@ -2,17 +2,56 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.log.records import Payload, Record, View
-from swarmfill.group.messages import Offer
+from swarmfill.group.messages import Ballot, Offer
 from swarmfill.group.tree import Topology
 
 
 def is_striped(view: View, record: Record) -> bool:
     update = record.update
     return update is not None and bool(update.weight) and view.is_striped(update.length)
+
+
+def spreads_first(context: Context, proposal: Proposal) -> bool:
+    """Whether the voters leave it unaccepted until the members of its step hold the update.
+
+    Otherwise fast voters could confirm the step, leave, and be killed before it has crossed the
+    links of those who stay. A sum in stripes is proposed only once they hold it.
+    """
+    is_bulky = len(proposal.payload) >= context.bulky_bytes
+    return is_bulky and not is_striped(context.view, proposal.record)
+
+
+def unreached(context: Context, proposal: Proposal, direct: Collection[str] = ()) -> list[str]:
+    """Those that it relays to, at or below whom a member of the step still lacks the update.
+
+    The heads of other trees count only if they are `direct`.
+    """
+    view, update = context.view, proposal.record.update
+    present = ~update.absent(len(view.slots)) if update else 0
+    return [
+        name
+        for name in _receivers(context, proposal.ballot, direct)
+        if name in view.ranked and present & context.topology.subtree_mask(name)
+        if name in direct or name not in context.topology.heads
+        if context.relies_on(name) and not context.lagging(name)
+        for state in [context.peer(name).state]
+        if (state.index, state.spread) < (view.index, proposal.ballot)
+    ]
+
+
+def _receivers(context: Context, ballot: Ballot, direct: Iterable[str]) -> list[str]:
+    """The far members come first: their copies take longest."""
+    adopted = (
+        peer.name
+        for peer in context.peers.table.values()
+        if peer.state.adopt and context.is_member(peer)
+    )
+    names = dict.fromkeys((*direct, *context.children(), *adopted))
+    return [name for name in names if name not in (context.me.name, ballot[1])]
 
 
 def relay(context: Context, offer: Offer, payload: Payload, direct: Iterable[str]) -> None:
@@ -22,16 +61,8 @@ def relay(context: Context, offer: Offer, payload: Payload, direct: Iterable[str
     stripes goes only to those who say that they lack it.
     """
     view, now = context.view, context.clock.now
-    adopted = (
-        peer.name
-        for peer in context.peers.table.values()
-        if peer.state.adopt and context.is_member(peer)
-    )
     striped = is_striped(view, offer.record)
-    # The far members come first: their copies take longest.
-    for name in dict.fromkeys((*direct, *context.children(), *adopted)):
-        if name in (context.me.name, offer.ballot[1]):
-            continue
+    for name in _receivers(context, offer.ballot, direct):
         if view.slow_links.get(name) and name not in view.voters:
             continue  # It fetches the decided update, as a learner does.
         peer = context.peer(name)

@@ -17,8 +17,9 @@ _SECOND_TRY_S = 0.35
 fault can prolong it. Those below that member get longer, since nothing is held against them."""
 _GRACE_S = 1.0
 """The delay between the end of a member's time to answer and its eviction."""
-_HEALING_S = 2.5
-"""Once a silent member is back, the links to the rest get this long to recover too."""
+_HEALING_S = 4.0
+"""Once a silent member is back, the links to the rest get this long to recover too. A dial that
+began just before a link healed may take nearly that long to be repeated."""
 _MOST_HEALING_S = 8.0
 _MEDIATE_S = 2.5
 _CALL_S = 600.0

@@ -34,6 +34,8 @@ _REQUEST_S = 1.5
 """A request that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
 _RIDE_S = 0.6
 """How long a change that is not urgent waits for a step to carry it."""
+_WITHDRAW_S, _RESEAT_S = 1.5, 3.0
+"""How long a voter that goes waits for an update to spread, and how long steps then wait for it."""
 _REGAINED_S = 0.5
 """After a majority is back, how long the rest get to be heard too."""
 _REVIEW_S = 0.25
@@ -92,6 +94,8 @@ class Leader:
         self._ruled: tuple[object, selecting.Selection | selecting.Undecided] | None = None
         """The inputs of the last selection, and its result."""
         self._proven_needed = False
+        self._proposed_at = self._withdrawn_at = -math.inf
+        self._withdrawn_for: set[Member] = set()
         self._decidable_at = context.clock.now
         """When a step last waited for no proven member's word."""
         self.undecided = ""
@@ -116,6 +120,27 @@ class Leader:
         else:
             self._closing.ask(entry)
 
+    def withdraws(self) -> bool:
+        """Whether a step that is still spreading has to make way for a change of voters."""
+        context, now = self._context, self._context.clock.now
+        if now - self._proposed_at < _WITHDRAW_S or not context.quorate():
+            return False
+        leavers = (n for n in self._requesting(RequestKind.LEAVE) if self._waited_s(n) > _RIDE_S)
+        names = {*leavers, *self.inquiry.evictable()}.intersection(context.view.voters)
+        going = {context.view.members[name] for name in names}
+        if going <= self._withdrawn_for:
+            return False
+        self._withdrawn_for, self._withdrawn_at = going, now
+        return True
+
+    def _is_reseating(self) -> bool:
+        """Those for whom a step was withdrawn are still here."""
+        context = self._context
+        is_recent = context.clock.now - self._withdrawn_at < _RESEAT_S
+        return is_recent and any(
+            context.view.has(each.name, each.incarnation) for each in self._withdrawn_for
+        )
+
     def next_record(self, round: Round, ballot: Ballot) -> tuple[Record, Payload] | None:
         context = self._context
         view, now = context.view, context.clock.now
@@ -127,7 +152,8 @@ class Leader:
             if now - pending.last_at < _REQUEST_S and self._open(pending.request)
         }
         audit = self._calls_audit(round)
-        selection = None if audit or view.stage is Stage.ENDED else self._rule(round)
+        may_step = not (audit or view.stage is Stage.ENDED or self._is_reseating())
+        selection = self._rule(round) if may_step else None
         if handover := self._closing.next_stage(selection, round.collection.contributors):
             selection = None
         self._decidable_at = self._decidable_at if self.undecided else now
@@ -225,6 +251,7 @@ class Leader:
             handover=handover,
         )
         self._dissents = {}  # If the record is not chosen, they are sent again.
+        self._proposed_at = now
         return record, payload
 
     def _with_incarnations(self, audit_result: AuditResult) -> AuditResult:

@@ -79,7 +79,7 @@ class SlowLinks:
         It names the slowest first, and no more than may rest.
         """
         context, timings = self._context, round.collection.total().timings
-        room = self._most_resting() - len(context.view.resting)
+        room = self.most_resting() - len(context.view.resting)
         if room <= 0 or not (times := self._times()):
             return []
         if not round.attempts.headway.summed:  # Until then, anybody may be waiting for a sender.
@@ -109,12 +109,12 @@ class SlowLinks:
         context = self._context
         view, me = context.view, context.me.name
         is_slow = me in cut and me not in view.slow_links and self._is_heavy(view.length or 0)
-        if is_slow and self._may_rest(me) and len(view.resting) < self._most_resting():
+        if is_slow and self._may_rest(me) and len(view.resting) < self.most_resting():
             return view.slow_links | {me: True}  # That record has another leader.
         if not view.resting:
             return view.slow_links
         is_stuck = not is_ruled and round.age_s > _NEEDED_S + 3 * context.last_step_s
-        is_needed = len(view.resting) > self._most_resting() or not all(
+        is_needed = len(view.resting) > self.most_resting() or not all(
             map(self._may_rest, view.resting)
         )
         if is_undecided or is_stuck or is_needed:
@@ -145,7 +145,7 @@ class SlowLinks:
         for name in sorted(rests_s, key=lambda each: -rests_s[each]):
             if name in view.ranked and name not in view.resting:
                 must_count = timings.get(context.topology.rank[name], Timing()).must_count
-                has_room = sum(links.values()) < self._most_resting()
+                has_room = sum(links.values()) < self.most_resting()
                 links[name] = has_room and self._may_rest(name) and not must_count
                 self._quick_sums[name] = 0
                 if links[name]:
@@ -180,7 +180,7 @@ class SlowLinks:
         heirs = (n for n in view.voters if n not in (name, *view.undialable, *view.slow_links))
         return name != context.me.name or any(map(context.confirms, heirs))
 
-    def _most_resting(self) -> int:
+    def most_resting(self) -> int:
         return len(self._context.view.ranked) // 3
 
     def _keeps_up(self, name: str) -> bool:

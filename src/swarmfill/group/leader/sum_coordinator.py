@@ -242,8 +242,11 @@ class SumCoordinator:
         }
 
     def _may_hurry(self, plan: StripePlan, round: Round) -> bool:
-        """It saves the word that everybody holds the total, which some sums need for its rates."""
+        """Whether it may be proposed before the last few hold the total. They are no more than
+        could rest, or those who hold it might all leave. Some sums need everybody's rates."""
         context = self._context
+        if (context.active & ~round.attempts.holders).bit_count() > self._slow_links.most_resting():
+            return False
         if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
             return False
         # A full link has no room for the whole copy that its member would ask for if it is last.

@@ -67,6 +67,8 @@ class Heartbeats:
         up = view.members[upstream].address if upstream else None
         now, attempts = context.clock.now, replica.round.attempts
         reports_its_root = not context.ranked or bool(view.roots.parts)
+        spread = replica.spread()
+        told_spread = view.voters if office or not parent else (parent,)
         for peer in self._audience():
             name, is_up = peer.name, peer.address == up
             asked = probes.get(peer.address, ())
@@ -97,6 +99,7 @@ class Heartbeats:
                 else None,
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
                 settled=attempts.settled and (is_up or peer.state.want),
+                spread=spread if is_up or peer.state.want or name in told_spread else NO_BALLOT,
                 lacks=replica.bare_offer is not None,
                 call=office.roll.number if office and name in office.roll.called else 0,
                 present=peer.state.call,

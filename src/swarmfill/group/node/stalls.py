@@ -169,6 +169,8 @@ def _delay(context: Context, replica: LogReplica) -> str:
         return f"the proposer, {replica.leader}, has not got it decided"
     if not view.ranked:
         return "no member's trainer has called `commit` or `poll`"
+    if names := replica.unreached():
+        return f"its update is still on its way to or through {', '.join(names[:_NAMED])}"
     if replica.proposal:
         return "its update has not reached a majority of the voters"
     if not (collection.contributors or replica.round.pace_s):

@@ -7,7 +7,13 @@ from collections.abc import Callable
 
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
-from swarmfill.group.allreduce.broadcast import is_striped, newcomers, relay
+from swarmfill.group.allreduce.broadcast import (
+    is_striped,
+    newcomers,
+    relay,
+    spreads_first,
+    unreached,
+)
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.failure_detector import Peer
@@ -17,7 +23,7 @@ from swarmfill.group.log.store import Entry
 from swarmfill.group.members.link_quality import Survey
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.members.warming import Warmer
-from swarmfill.group.messages import Decided, MembershipRequest, Offer, Part
+from swarmfill.group.messages import NO_BALLOT, Ballot, Decided, MembershipRequest, Offer, Part
 from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.pipeline import Pipeline
 
@@ -54,6 +60,19 @@ class LogReplica:
     def bare_offer(self) -> Offer | None:
         """One whose update this worker has to be sent."""
         return None if self.round.attempts.finishing else self._bare_offer
+
+    def spread(self) -> Ballot:
+        """As `PeerState` has it."""
+        context, proposal = self._context, self.proposal
+        if proposal and spreads_first(context, proposal) and not unreached(context, proposal):
+            return proposal.ballot
+        return NO_BALLOT
+
+    def unreached(self) -> list[str]:
+        """For the leader: those whom its proposal waits for, or members below them."""
+        if not (self.office and self.proposal and self.agreement.is_spreading):
+            return []
+        return unreached(self._context, self.proposal, self.office.inquiry.direct)
 
     def upstream(self) -> str | None:
         """Whom proposals come from, if anybody."""
@@ -142,6 +161,8 @@ class LogReplica:
             self.office = None
             return False
         self._take_up_pipelined()
+        if self._has_spread():
+            agreement.release()
         agreement.poll()
         self.round.poll(self.leader, leaving)
         if office := self._office():
@@ -153,10 +174,30 @@ class LogReplica:
                 agreement.propose(*draft)
                 self._relay(self.proposal)
                 agreement.poll()
+            if agreement.is_spreading:
+                if not self.unreached():
+                    agreement.release()
+                elif office.withdraws():
+                    agreement.withdraw()
+                agreement.poll()
             if self.proposal:
                 self._pipeline.extend(office, self.proposal)
         self._relay(self.proposal)
         return self.learn(agreement.chosen())
+
+    def _has_spread(self) -> bool:
+        """Every head says so, which a far voter hears one crossing before the leader's vote."""
+        context, proposal = self._context, self.proposal
+        if not (proposal and context.voter and spreads_first(context, proposal)) or self.office:
+            return False
+
+        def said(name: str) -> Ballot:
+            if name == context.me.name:
+                return self.spread()
+            state = context.peer(name).state if name in context.view.members else None
+            return state.spread if state and state.index == context.view.index else NO_BALLOT
+
+        return all(said(name) == proposal.ballot for name in (self.leader, *context.topology.heads))
 
     def _take_up_pipelined(self) -> None:
         if not (offer := self._pipeline.due()):

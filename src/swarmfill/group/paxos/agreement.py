@@ -36,6 +36,16 @@ class Agreement(Protocol):
 
     def propose(self, record: Record, payload: Payload) -> None: ...
 
+    @property
+    def is_spreading(self) -> bool:
+        """This worker has proposed an update that no voter accepts before `release`."""
+
+    def release(self) -> None:
+        """The update has reached everybody whom it waited for."""
+
+    def withdraw(self) -> None:
+        """Gives up the proposal that is spreading, so that another may take its place."""
+
     def chosen(self) -> bytes | None:
         """The hash of the chosen record, once it is known here."""
 

@@ -15,7 +15,7 @@ import msgspec
 
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S, Peer
-from swarmfill.group.messages import Aside, Ballots, Send, Vote
+from swarmfill.group.messages import Aside, Ballots, Decided, Envelope, Offer, Send, Vote
 from swarmfill.group.paxos.acceptor import LogReplica
 
 _AGAIN_S = 1.5
@@ -32,19 +32,37 @@ def send(context: Context, replica: LogReplica) -> None:
     for peer in context.peers.table.values():
         if peer.gossip.taking and _is_held_up(context, peer):
             needed = peer.ballots and peer.ballots.index > peer.state.index
-            news = peer.told.failed if peer.told else (), peer.ballots if needed else None
-            told, told_at = peer.sent.get(Aside, (((), None), -math.inf))
+            failed, probe = (peer.told.failed, peer.told.probe) if peer.told else ((), ())
+            record = _next_record(context, replica, peer)
+            news = failed, peer.ballots if needed else None, record, probe
+            told, told_at = peer.sent.get(Aside, (((), None, None, ()), -math.inf))
             if news != told or (any(news) and now - told_at > _AGAIN_S):
                 peer.sent[Aside] = news, now
-                context.send(peer, Aside(now, *news))
+                # The news of a leaver's next incarnation is behind that payload too.
+                incarnation = context.me.incarnation - (not context.member)
+                envelope = Envelope(context.run, incarnation, Aside(now, *news))
+                context.outputs.append(Send(peer.address, envelope, b""))
 
 
 def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
     """Takes in an aside. It is not echoed, or the payload that it overtook would seem lost."""
     if aside.at > peer.heartbeat_at:
-        peer.state = msgspec.structs.replace(peer.state, failed=aside.failed)
+        peer.state = msgspec.structs.replace(peer.state, failed=aside.failed, probe=aside.probe)
+    if isinstance(aside.record, Offer):
+        replica.take_offer(aside.record, b"")
+    elif aside.record:
+        replica.take_decided(aside.record, b"")
     if aside.ballots:
         replica.agreement.receive(peer, aside.ballots, b"")
+
+
+def _next_record(context: Context, replica: LogReplica, peer: Peer) -> Offer | Decided | None:
+    if entry := context.log.after(peer.state.index):
+        return None if entry.record.update else Decided(entry.record)
+    proposal = replica.proposal
+    if proposal and peer.state.index == context.view.index and not proposal.record.update:
+        return Offer(proposal.ballot, proposal.record)
+    return None
 
 
 def _is_on_a_step(context: Context, replica: LogReplica, ballots: Ballots) -> bool:

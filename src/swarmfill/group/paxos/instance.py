@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from swarmfill.group.allreduce.broadcast import spreads_first
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload, Record
@@ -57,16 +58,28 @@ class Paxos:
     def hold(self, proposal: Proposal) -> None:
         self._held = proposal
         self.observe(proposal.ballot)
-        if self._context.voter and self._may_accept(proposal):
-            self._promised, self._accepted = proposal.ballot, proposal
-            me = self._context.me
-            vote = Vote(self._index, proposal.ballot, proposal.view.head)
-            self._votes[me.name] = (me.incarnation, vote)
+        if not spreads_first(self._context, proposal):
+            self._accept(proposal)
+
+    @property
+    def is_spreading(self) -> bool:
+        held = None if self._held is self._accepted else self._held
+        return held is not None and held.ballot == self._mine == self.ballot
+
+    def release(self) -> None:
+        if self._held and self._held is not self._accepted:
+            self._accept(self._held)
+
+    def withdraw(self) -> None:
+        self._stand()
+        self.ballot = self._mine
 
     def poll(self) -> None:
-        context = self._context
+        context, held = self._context, self._held
         if not context.voter:
             return
+        if held and held is not self._accepted and self._is_released(held):
+            self._accept(held)
         if self._prepares:
             self._answer_prepares(self._leaderless())
         self._campaign(self._leaderless())  # It may just have promised a live candidate.
@@ -98,6 +111,20 @@ class Paxos:
                     return vote.head
         return None
 
+    def _accept(self, proposal: Proposal) -> None:
+        if self._context.voter and self._may_accept(proposal):
+            self._promised, self._accepted = proposal.ballot, proposal
+            me = self._context.me
+            vote = Vote(self._index, proposal.ballot, proposal.view.head)
+            self._votes[me.name] = (me.incarnation, vote)
+
+    def _is_released(self, proposal: Proposal) -> bool:
+        """Nobody votes before it has spread, so any vote shows that."""
+        return any(
+            vote.ballot == proposal.ballot and self._counts(name, incarnation, vote)
+            for name, (incarnation, vote) in self._votes.items()
+        )
+
     def _may_accept(self, proposal: Proposal) -> bool:
         return proposal.ballot >= self._promised
 
@@ -116,7 +143,8 @@ class Paxos:
         """A leader that still works keeps its place, so one deaf voter cannot unseat it."""
         context = self._context
         for name, (incarnation, prepare) in list(self._prepares.items()):
-            welcome = prepare.ballot == self.ballot or (leaderless and prepare.ballot > self.ballot)
+            may_rise = leaderless or name == self.ballot[1]
+            welcome = prepare.ballot == self.ballot or (may_rise and prepare.ballot > self.ballot)
             if not (welcome and prepare.ballot[0] and self._counts(name, incarnation, prepare)):
                 continue
             del self._prepares[name]
@@ -136,8 +164,7 @@ class Paxos:
         else:
             self._leaderless_since = self._leaderless_since or now
             if self._mine < self.ballot and self._my_turn(now - self._leaderless_since):
-                self._mine, self._elected = (self.ballot[0] + 1, context.me.name), False
-                self._promises, self._offered_as = {}, self._held
+                self._stand()
         if self._elected or self._mine < self.ballot:
             return
         if len(self._promises) + 1 >= context.view.majority:
@@ -151,6 +178,10 @@ class Paxos:
                     if peer.due(Prepare, prepare, now):
                         context.send(peer, prepare)
 
+    def _stand(self) -> None:
+        self._mine, self._elected = (self.ballot[0] + 1, self._context.me.name), False
+        self._promises, self._offered_as = {}, self._held
+
     def _my_turn(self, waited_s: float) -> bool:
         context = self._context
         earlier = context.view.voters[: context.view.voters.index(context.me.name)]
@@ -163,6 +194,7 @@ class Paxos:
         self._elected = True
         if earlier := self._constraint():
             self.propose(earlier.record, earlier.payload)
+            self.release()  # It was accepted, so it has spread.
         self._promises, self._offered_as = {}, None
 
     def _constraint(self) -> Proposal | None:

@@ -46,6 +46,8 @@ class Sidecar:
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)
         self.node.context.heavy_bytes = 1  # Its few bytes stand for the job's `update_bytes`.
+        if world.job.update_bytes >= self.node.context.bulky_bytes:
+            self.node.context.bulky_bytes = 1
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
         self.deciding_s = 0.0

@@ -1,0 +1,65 @@
+"""Voters leave, and are killed while an update still crosses the links of those who stay."""
+
+import pytest
+
+from tests.lab.simulator.staging import group, next_step, run_briskly_until, slow_down, take_steps
+
+NOTICE_S = 10
+
+
+def with_full_downlinks(regions, heirs, **job):
+    """An update has just begun to cross to the heirs, which takes 16 s."""
+    world = group(regions, update_bytes=4_000_000, **job)
+    take_steps(world, 6)
+    next_step(world)
+    # A simulated link is as slow both ways, so it slows only once the gradients have crossed.
+    replicas = [world.workers[name].sidecar.node.replica for name in heirs]
+    world.timeline.run(0.1)
+    run_briskly_until(world, lambda: all(each.round.entered for each in replicas))
+    slow_down(world, heirs, 0.002)
+    world.fault("some links", "are slow")
+    return world
+
+
+def leave_and_kill(world, heirs):
+    """Returns the last step that a leaver's trainer was told of."""
+    leavers = [each for name, each in world.workers.items() if name not in heirs]
+    for each in leavers:
+        world.leave(each.name)
+    world.timeline.run(NOTICE_S)
+    for each in leavers:
+        if not each.sidecar.lane.dead:
+            world.kill(each.name)
+    return max(each.step for each in leavers)
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.5, 2, 5, 9, 15.5, 17])
+@pytest.mark.parametrize(
+    ("regions", "heirs"),
+    [
+        ("abcde", ["w3", "w4"]),
+        ("aaaaa", ["w3", "w4"]),
+        ("aa", ["w1"]),
+        ("abc", ["w2"]),
+        ("aaabbbaaabbb", ["w10", "w11"]),
+    ],
+)
+def test_no_confirmed_step_is_lost_and_the_run_goes_on(regions, heirs, after_s):
+    world = with_full_downlinks(regions, heirs)
+    world.timeline.run(after_s)
+    confirmed = leave_and_kill(world, heirs)
+    slow_down(world, heirs, 25.0)
+    take_steps(world, 3)
+    assert all(world.workers[name].step > confirmed for name in heirs)
+    assert not world.checker.recoveries
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_dead_voters_are_replaced_while_an_update_spreads(silent):
+    world = with_full_downlinks("abcde", ["w3", "w4"])
+    world.timeline.run(1)
+    world.kill("w1", silent), world.kill("w2", silent)
+    world.timeline.run(NOTICE_S)
+    world.kill("w0", silent)
+    slow_down(world, ["w3", "w4"], 25.0)
+    take_steps(world, 3)
