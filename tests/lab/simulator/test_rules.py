@@ -108,7 +108,7 @@ def sleeper_asks_about_an_old_record():
 
 
 def things_change_while_a_proposal_is_out():
-    world = group("abc")
+    world = group("abc", update_bytes=8 << 10)
     leader = world.workers["w0"].sidecar.node.replica
     world.join(Host("w3"), standby=True)
     world.timeline.run(1)
