@@ -54,9 +54,9 @@ for the opposite is gone.
 | Batches of a worker that stays out of line get no mark | It returns some at every few syncs, and every sound worker would be excused all the time. |
 | A standing is tied to the step at which its worker entered | A worker may come back under its name with another program. Dropping standings at each departure changed the state in steps that only compare timings, and three tests saw workers leave with unequal states. The memory now changes only in a sync. |
 
-A joiner's few steps are compared with the others' whole round, so a wild one's first offers pass. In the worst of three runs the loss was 2.33
+At first a joiner's few steps were compared with the others' whole round, so a wild one's first offers passed. In the worst of three runs the loss was 2.33
 for 2.22 a hundred steps after its join, and 1.76 for 1.74 at the end. A limit that falls with the steps was rejected by reasoning: near a minimum a fresh
-optimizer's first step is as large as the others' round, so a sound joiner would be restarted for ever.
+optimizer's first step is as large as the others' round, so a sound joiner would be restarted for ever. Such an offer is now [deferred](bugs/first-wild-offer-passes-after-a-handover.md), which restarts nobody.
 
 ### Without a sampler
 

@@ -4,6 +4,7 @@ from swarmfill import Sampler
 from swarmfill.data import quarantine
 from swarmfill.data.hands import Checkers
 from swarmfill.data.lending import Lender, Report
+from swarmfill.outer.screening import Memory, Standing
 from tests.data.updates import step_of
 
 
@@ -33,6 +34,32 @@ def test_at_the_end_of_the_data_they_go_to_another_worker_of_the_next_best():
     lender = held_from_a(4)
     lender.lend(step_of(3, "abc"), "abc", 4, 4, Checkers((), "ab"))
     assert marked(lender, "b") == [0, 1, 2, 3]
+
+
+def test_a_worker_that_is_still_held_never_gets_its_own():
+    lender = held_from_a(4)
+    lender.lend(step_of(3, "a"), "a", 4, 4, Checkers((), "a", held="a"))
+    assert not lender.lease("a").batches
+    lender.lend(step_of(4, "a"), "a", 4, 4, Checkers((), "a"))
+    assert marked(lender, "a") == [0, 1, 2, 3]
+
+
+def test_no_failure_on_held_workers_counts_against_a_batch():
+    lender = Lender(sampler := Sampler(8, shuffle=False))
+    for step in range(1, 200, 2):
+        lender.lend(step_of(step, "abc"), "ab", 2, 2, Checkers(held="ab"))
+        reports = {name: Report(step, 1, Sampler.put_back(0, faulty=True)) for name in "ab"}
+        lender.settle(step_of(step + 1, "abc"), reports, ending="ab", doubted="ab")
+    lender.lend(step_of(201, "abc"), "c", 8, 8)
+    assert not sampler.skipped and not any(each.noted for each in lender.lease("c").batches)
+    assert len(lender.lease("c").batches) == 8
+
+
+def test_the_last_batch_goes_to_a_worker_that_is_not_held():
+    memory = Memory.of(1)._replace(standings={"a": Standing(held=True)})
+    lender = Lender(Sampler(1))
+    lender.lend(step_of(1, "abc"), "abc", 4, 4, memory.checkers("abc", fresh=False))
+    assert [len(lender.lease(name).batches) for name in "abc"] == [0, 1, 0]
 
 
 def test_they_are_never_given_up_however_often_they_are_held():

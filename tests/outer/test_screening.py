@@ -24,7 +24,7 @@ class Group:
         part, marks = self.syncs % len(self.memory.medians), dict(marks)
         offers = {n: Offered(*(o if isinstance(o, tuple) else (o, 10))) for n, o in offers.items()}
         while True:
-            sent = {name for name in offers if not self.memory.holds(name)}
+            sent = {n for n in offers if not (self.memory.holds(n) or self.memory.defers(n))}
             claims = {
                 name: each.claim(part, offers.get(name), marks.get(name, 0))._replace(
                     sent=name in sent
@@ -35,6 +35,8 @@ class Group:
             stored = msgspec.msgpack.decode(msgspec.msgpack.encode(screening.memory.plain()))
             self.memory, self.sums = Memory.of(PARTS, stored), self.sums + 1
             self.named |= screening.named.keys()
+            for name, each in self.histories.items():
+                each.forget_spike(screening, name, part)
             offers = {name: each for name, each in offers.items() if name not in screening.held}
             if not screening.put_off:
                 break
@@ -73,10 +75,14 @@ def test_nor_while_fresh_ones_have_yet_to_offer_after_a_restore():
     assert not restored.sync(c=100.0)
 
 
-def test_nor_once_the_others_have_gone_even_with_its_own_held_batches():
-    group = Group("abc")
+@pytest.mark.parametrize("newcomers", ["", "d", "de"])
+@pytest.mark.parametrize("was_sound", [False, True])
+def test_nor_once_the_others_have_gone_even_with_its_own_held_batches(newcomers, was_sound):
+    group = Group("abc").settle() if was_sound else Group("abc")
     group.sync(a=1.0, b=1.0, c=100.0)
-    group.histories = {"c": group.histories["c"]}
+    group.histories = {"c": group.histories["c"]} | {name: History() for name in newcomers}
+    assert not group.memory.checkers(group.histories, fresh=True).last
+    assert not group.sync(c=100.0)
     assert not any(group.sync({"c": 100.0}, c=100.0) for _ in range(20))
     assert group.sync(c=1.0) == {"c"}
 
@@ -126,7 +132,7 @@ def test_wild_workers_gain_no_majority_by_reaching_the_first_sync_early():
 def test_two_wild_workers_do_not_vouch_for_each_other_before_anybody_is_trusted():
     group = Group("abcde")
     group.sync(a=1.0, b=1.0, c=1.0, d=100.0)
-    assert group.memory.checkers("abcde") == ((), {*"abc"})
+    assert group.memory.checkers("abcde", fresh=False)[:2] == ((), {*"abc"})
     assert group.sync({"e": 100.0}, a=1.0, b=1.0, c=1.0, e=100.0) == {*"abc"}
     assert group.sync({"a": 100.0}, a=100.0, b=1.0, c=1.0) == {*"abc"}
 
@@ -236,10 +242,92 @@ def test_the_ceiling_brings_an_offer_to_its_limit(seed):
 def test_only_the_trusted_check_batches_even_if_they_are_paused():
     standings = {"a": Standing(PARTS), "b": Standing(1), "c": Standing(held=True)}
     memory = Memory.of(PARTS)._replace(standings=standings)
-    assert memory.checkers("abcd") == ({"a"}, {"a"})
-    assert memory.checkers("bcd") == ((), {"b"})
-    assert memory.checkers("cd") == ((), {"d"})
-    assert memory.checkers("c") == ((), {"c"})
+    for fresh in (False, True):
+        barred = set() if fresh else {"c"}
+        assert memory.checkers("abcd", fresh) == ({"a"}, {"a"}, {"c"}, barred)
+        assert memory.checkers("bcd", fresh) == ((), {"b"}, {"c"}, barred)
+        assert memory.checkers("cd", fresh) == ((), set() if fresh else {"d"}, {"c"}, barred)
+        assert memory.checkers("c", fresh) == ((), set() if fresh else {"c"}, {"c"}, set())
+
+
+@pytest.mark.parametrize("rate", [12, 100, 700])
+@pytest.mark.parametrize("start", ["join", "handover", "handover to other parts"])
+def test_no_first_offer_of_a_wild_worker_counts_however_few_its_steps(rate, start):
+    group = Group("abc")
+    for _ in range(2 * PARTS):
+        group.sync(a=(100.0, 100), b=(100.0, 100))
+    if start != "join":
+        memory, group = group.memory.among(()), Group("abc")
+        group.memory = memory.with_new_parts([(0, 1), (2, 3)]) if "parts" in start else memory
+    for steps in range(1, 101):
+        others = dict.fromkeys("ab", (100.0, 100)) if start == "join" else {}
+        assert group.sync(c=(float(rate * steps), steps), **others) == others.keys()
+    assert group.named == {"c"}
+
+
+def test_a_sound_joiner_whose_first_step_is_as_large_as_a_round_waits_and_loses_nothing():
+    group, others = Group("abc"), dict.fromkeys("ab", (1.0, 100))
+    for _ in range(2 * PARTS):
+        group.sync(**others)
+    counted = [steps for steps in range(1, 101) if "c" in group.sync(c=(1.0, steps), **others)]
+    assert counted == [*range(14, 101)]
+    assert not group.named and group.sums == group.syncs + 1
+
+
+@pytest.mark.parametrize("dealt", [False, True])
+@pytest.mark.parametrize(("size", "counts"), [(100.0, False), (10.0, True)])
+def test_a_short_offer_that_no_step_can_follow_is_judged_at_once(dealt, size, counts):
+    group = Group("ab")
+    for _ in range(2 * PARTS):
+        group.sync(a=(100.0, 100), b=(100.0, 100))
+    claim = Claim(Offered(size, 1), True, Offered(size, 1), last=True)
+    screening = judge(group.memory, 0, {"c": claim}, "ab", dealt)
+    assert screening.put_off == screening.memory.holds("c") == (not counts)
+
+
+def test_a_held_worker_that_founds_the_restored_run_is_not_its_own_median():
+    group = Group("abc").settle()
+    group.sync(a=1.0, b=1.0, c=100.0)
+    claim = Claim(Offered(100.0, 10), True, Offered(100.0, 10), life=50)
+    assert judge(group.memory, 0, {"c": claim}).held
+
+
+def test_a_spike_and_a_wild_worker_make_no_majority():
+    group = Group("abc")
+    for sync in range(6 * PARTS):
+        spikes = sync == 3 * PARTS
+        counted = group.sync(a=1.0, b=200.0 if spikes else 1.0, c=200.0)
+        assert counted == ({"a"} if spikes else {"a", "b"})
+
+
+def test_nor_without_a_sampler_where_the_spike_is_offered_for_a_whole_round():
+    memory, histories, sync = Memory.of(PARTS), {name: History() for name in "abc"}, 0
+    while sync < 6 * PARTS:
+        sizes, claims = {"a": 1.0, "b": 200.0 if sync // PARTS == 3 else 1.0, "c": 200.0}, {}
+        for name, each in histories.items():
+            claim = each.claim(part := sync % PARTS, Offered(sizes[name], 10))
+            claims[name] = claim._replace(sent=True, clipped_to=memory.limit(name, 0, part))
+        memory = (screening := judge(memory, part, claims, dealt=False)).memory
+        for name, each in histories.items():
+            each.forget_spike(screening, name, part)
+            assert screening.put_off or (claims[name].clipped_to or sizes[name]) == 1
+        sync += not screening.put_off
+
+
+@pytest.mark.parametrize("sound", ["a", "ab", "abde"])
+def test_a_schedule_may_jump_beside_a_wild_worker(sound):
+    group = Group(sound + "c")
+    for sync in range(6 * PARTS):
+        sizes = {name: 50.0 if sync > 2 * PARTS + at else 1.0 for at, name in enumerate(sound)}
+        counted = group.sync(**sizes, c=1000 * sizes["a"])
+        assert "c" not in counted
+    assert counted == {*sound}
+
+
+def test_a_spike_that_was_held_back_excuses_no_other_workers():
+    group = Group("abc").settle()
+    group.sync(a=1.0, b=1.0, c=400.0)
+    assert group.sync(a=1.0, b=400.0, c=1.0) == {"a", "c"}
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -15,17 +15,23 @@ _CANDIDATES = 4
 
 
 class Checkers(NamedTuple):
-    """The workers that may get a batch from which another's offer was too large."""
+    """What the screening of offers says about who may get which batches."""
 
     usual: Collection[str] = ()
+    """Those that may get a batch from which an offer was too large."""
     last: Collection[str] = ()
     """Once the batch's epoch has no fresh one left."""
+    held: Collection[str] = ()
+    """Those that are held back. They judge no batch that has failed, and none of their own."""
+    barred: Collection[str] = ()
+    """Those that get no batch, since the last ones are kept for better workers."""
 
 
 class Hands:
     """Each method gives back the batches that nobody could take."""
 
-    def __init__(self, wants: dict[str, int]) -> None:
+    def __init__(self, wants: dict[str, int], held: Collection[str]) -> None:
+        self._held = held
         self.wants = wants
         """How many more batches each worker takes."""
         self.dealt: dict[str, list[Span]] = {name: [] for name in wants}
@@ -44,14 +50,15 @@ class Hands:
             by_worker.setdefault(span.record.held[0], []).append(span)
         left = []
         for worker, own in by_worker.items():
-            allowed = set(checkers) - {worker} or set(checkers)
+            allowed = set(checkers) - {worker} or set(checkers).difference(self._held)
             room = {name: count for name, count in self.wants.items() if name in allowed}
             left += self._deal_in_turn(own, room, -(-spans.total(own) // max(len(room), 1)))
         return left
 
     def deal_failed(self, failed: Sequence[Span]) -> list[Span]:
         """Batches that have failed go apart, and to other workers."""
-        return self._deal_in_turn(failed, dict(self.wants), 1) if failed else []
+        room = {name: count for name, count in self.wants.items() if name not in self._held}
+        return self._deal_in_turn(failed, room, 1)
 
     def deal_evenly(self, plain: Sequence[Span]) -> None:
         """There must be no more of them than the workers want."""

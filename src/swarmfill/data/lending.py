@@ -101,6 +101,7 @@ class Lender:
         failed: Collection[str] = (),
         ruined: Collection[str] = (),
         held: Mapping[str, float] | None = None,
+        doubted: Collection[str] = (),
         sync: Carried | None = None,
     ) -> None:
         """Marks what was reported as trained on, unless its worker has `failed`.
@@ -108,19 +109,20 @@ class Lender:
         The leases of `ending` are taken back, and so are those that have lapsed. What a worker
         held when it died or `hung` may be to blame, and so may the unsent batches of one that has
         `ruined` its weights. Those of the `held` are not, and are marked with their offers' sizes.
+        No failure counts on those, nor on the `doubted`, which are still held back from earlier.
         """
         held, failed = held or {}, set(failed)
-        ending = {*ending, *held, *self.lapsed(update)}
+        ending, doubted = {*ending, *held, *self.lapsed(update)}, {*doubted, *held}
         silent = {*hung, *update.absent, *update.departed}
         with self.changing() as (pool, accounts):
             settlement, banned = self._sampler.settlement(pool, update), pool.banned
             absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
             for name, account in list(accounts.items()):
-                report = reports.get(name)
+                report, believed = reports.get(name), name not in doubted
                 if is_current := report is not None and report.lease == account.number:
                     assert report
                     failure = Note(faulty=False) if name in failed else None
-                    _take_report(pool, settlement, name, account, report, failure, name not in held)
+                    _take_report(pool, settlement, name, account, report, failure, believed)
                     if sync:
                         account.carried = account.carried or [0] * sync.parts
                         for part, offered in sync.offered.items():
@@ -132,7 +134,7 @@ class Lender:
                 if name in held and not sync:
                     unsent = account.between(0, account.first)
                 if name in ruined:
-                    settlement.tried(name, unsent, {}, Note(faulty=False))
+                    settlement.tried(name, unsent, {}, Note(faulty=False), believed=believed)
                 elif size := held.get(name):
                     pool.put(span.noting(held=(name, size)) for span in unsent)
                 else:
@@ -179,26 +181,26 @@ class Lender:
         """
         with self.changing() as (pool, accounts):
             departed, wants, joiners = set(update.departed), {}, []
+            checkers = checkers or Checkers(names, names)
             is_streaming = any(account.carried for account in accounts.values())
             for name in names:
                 if name not in departed:
                     if not (account := accounts.get(name)):
                         account = accounts[name] = Account(update.step)
-                        joiners += [name] if is_streaming and least else []
-                    if (count := account.end - account.first) < least:
+                        joiners += [name] if is_streaming else []
+                    count = account.end - account.first
+                    if count < least and name not in checkers.barred:
                         wants[name] = most - count
             pool.set_size(update.size - len(departed))
             if not wants:
                 return
             ready = pool.take_ready(_with_records(accounts), self._sampler.state["inner_steps"])
-            for name in joiners:
+            for name in filter(wants.__contains__, joiners):
                 accounts[name].add(first := pool.take(1, fresh_only=True))
                 wants[name] -= len(first)
-            hands = Hands(wants)
+            hands = Hands(wants, checkers.held)
             if ready:
-                _deal_again(
-                    pool, hands, ready, _witnesses(pool, update), checkers or Checkers(names, names)
-                )
+                _deal_again(pool, hands, ready, _witnesses(pool, update), checkers)
             hands.deal_evenly(pool.take(sum(wants.values())))
             for name, hand in hands.dealt.items():
                 accounts[name].add(hand)
@@ -237,7 +239,7 @@ def _take_report(
     account: Account,
     report: Report,
     failure: Note | None,
-    proves: bool,
+    believed: bool,
 ) -> None:
     first, reached = account.first, min(report.reached, account.end)
     if reached <= first:
@@ -248,9 +250,9 @@ def _take_report(
     if report.notes or failure or suspects:
         share, notes = account.between(first, reached), batch_notes.decode_notes(report.notes)
         account.rewrite(
-            first, reached, settlement.tried(name, share, notes, failure, proves=proves)
+            first, reached, settlement.tried(name, share, notes, failure, believed=believed)
         )
-    elif proves:
+    elif believed:
         pool.health.note_success(name)
 
 

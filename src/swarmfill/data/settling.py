@@ -40,12 +40,12 @@ class Settlement:
         notes: Mapping[int, Note],
         failure: Note | None = None,
         together: bool = True,
-        proves: bool = True,
+        believed: bool = True,
     ) -> list[Span]:
         """A worker has been through its share, and lives. Gives the batches that it trained on.
 
         `notes` go by serial, and `failure` stands for each batch that has none. That spoiled other
-        batches too, if they failed `together`. Unless it `proves`, success says nothing of health.
+        batches too, if they failed `together`. Unless it is `believed`, nothing is inferred.
         """
         pool, used, failed = self._pool, [], []
         for whole in share:
@@ -57,9 +57,12 @@ class Settlement:
                     failed.append((piece, note))
                 else:
                     used.append(piece)
-        if used and proves:
+        if not believed:
+            pool.put(piece for piece, _ in failed)
+            return used
+        if used:
             pool.health.note_success(name)
-        elif failed and not used:
+        elif failed:
             pool.health.note_no_success(name, failed[0][0].start)
         for piece, note in failed:
             batch, convicted = pool.health.count_failure(piece, name, note, self._update.size)

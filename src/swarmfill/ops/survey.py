@@ -210,6 +210,8 @@ async def reserve(
 def _survivors(found: Mapping[str, Status]) -> list[recovery.Survivor]:
     """One for each worker, by however many addresses it answered."""
     return [
-        each.group.survivor(each.held)
+        each.group.survivor(each.held)._replace(
+            held_back=bool(each.report and each.report.held_back)
+        )
         for each in {status.name: status for status in found.values()}.values()
     ]

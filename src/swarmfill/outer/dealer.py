@@ -6,7 +6,6 @@ from collections.abc import Mapping
 from time import monotonic
 from typing import NamedTuple
 
-from swarmfill.data.hands import Checkers
 from swarmfill.data.leases import Account, Lease
 from swarmfill.data.lending import Carried, Lender, staying
 from swarmfill.data.sampler import Sampler
@@ -60,12 +59,13 @@ class Dealer:
                 hung=hung,
                 ruined={name for name in void if headers[name].spoiled},
                 held=outcome.held,
+                doubted=(doubted := outcome.memory.held),
                 sync=Carried(schedule.parts, offered),
             )
             # Each asks for its own `overlap`, but they are served alike.
             least = max((header.lead for header in working.values()), default=0)
-            has_held = any(span.record.held for span in pool.quarantine)
-            checkers = outcome.memory.checkers(staying(update)) if has_held else Checkers()
+            has_held = doubted or any(span.record.held for span in pool.quarantine)
+            checkers = outcome.memory.checkers(staying(update) if has_held else (), pool.has_fresh)
             # A joiner gets its lease with its rank, one step before its first header.
             names = dict.fromkeys((*working, *(update.arrived if least else ())))
             lender.lend(update, names, least, least + least // 2, checkers)

@@ -5,6 +5,9 @@ no worker. The outsized offer stays out, and a worker that has been in line trai
 If that one's offer is as large, the data caused it, and it counts in full. Without a sampler no
 other worker has those batches, so the offer is clipped to the usual size, and counts as that.
 
+A new worker's first offers hold too few steps for a wrong rate to make them outsized. One that is
+large for its steps is deferred: it stays in the model, and is judged with the steps that follow.
+
 Everything here is a function of the workers' notes and of `Memory`, so all reach one screening.
 """
 
@@ -14,7 +17,7 @@ import functools
 import logging
 import math
 import statistics
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +29,8 @@ log = logging.getLogger(__name__)
 
 FACTOR = 8
 """An offer may be so many times the median. The journal has what sound and wild ones reach."""
+
+_Medians = tuple[Callable[[int, float], float], Callable[[int], float], Callable[[int], float]]
 
 
 class Offered(NamedTuple):
@@ -73,7 +78,19 @@ class Standing(NamedTuple):
     clips: int = 0
     """Its clipped offers in a row, up to a round's."""
     crowd: int = 0
-    """If it is held, the most trainers that the group has had since."""
+    """If it is in doubt, the most trainers that the group has had since."""
+    relapsed: bool = False
+    """If it is held, it has since made another outsized offer, from batches with no mark."""
+    deferred: bool = False
+    """Its last offer was large for its few steps. It keeps its work, and sends only sizes."""
+
+    @property
+    def faulty(self) -> bool:
+        return self.held and self.relapsed
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.held or not self.tested
 
     @property
     def tested(self) -> bool:
@@ -106,9 +123,24 @@ class Memory(NamedTuple):
         return self._replace(standings={n: s for n, s in self.standings.items() if n in members})
 
     def heard(self, claims: Mapping[str, Claim]) -> Memory:
-        """Forgets the workers that have restarted, since they may now run another program."""
-        standings = self.standings.items()
-        return self.among({n for n, s in standings if n not in claims or claims[n].life == s.life})
+        """Forgets the workers that have restarted, since they may now run another program.
+
+        It may also be the same, so one that was in doubt is still outnumbered by its crowd.
+        """
+        standings = dict(self.standings)
+        for name, old in self.standings.items():
+            if name in claims and (life := claims[name].life) != old.life:
+                standings[name] = Standing(life=life, crowd=old.crowd * old.in_doubt)
+        return self._replace(standings=standings)
+
+    def scaled(self, factor: float) -> Memory:
+        """For a restore under which the same moves have sizes so many times as large."""
+        return self._replace(medians=tuple(Offered(size * factor, n) for size, n in self.medians))
+
+    def with_new_parts(self, sources: Sequence[Sequence[int]]) -> Memory:
+        """`sources` lists, for each new part, the old ones that it overlaps."""
+        medians = tuple(max(self.medians[at] for at in old) for old in sources)
+        return self._replace(medians=medians).scaled(math.sqrt(len(self.medians) / len(medians)))
 
     @property
     def held(self) -> set[str]:
@@ -117,6 +149,10 @@ class Memory(NamedTuple):
     def holds(self, name: str, life: int = 0) -> bool:
         standing = self.standings.get(name, Standing())
         return standing.held and standing.life == life
+
+    def defers(self, name: str, life: int = 0) -> bool:
+        standing = self.standings.get(name, Standing())
+        return standing.deferred and standing.life == life
 
     def limit(self, name: str, life: int = 0, part: int = 0) -> float:
         """The size to which it must clip its offer for this part, or 0.
@@ -138,14 +174,24 @@ class Memory(NamedTuple):
     def trusts(self, name: str) -> bool:
         return self.standings.get(name, Standing()).streak >= len(self.medians)
 
-    def checkers(self, members: Collection[str]) -> Checkers:
-        """Who may train on batches that were held: the trusted, or failing those the next best."""
-        if trusted := set(filter(self.trusts, members)):
-            return Checkers(trusted, trusted)
+    def checkers(self, members: Collection[str], fresh: bool) -> Checkers:
+        """Who may train on batches that were held: the trusted, or failing those the next best.
+
+        While `fresh` batches are left, a worker in doubt has those to clear itself with.
+        """
         standings = {name: self.standings.get(name, Standing()) for name in members}
-        ranks = {name: (not s.held, s.proven, s.tested) for name, s in standings.items()}
+        faults = {name: each.held + each.faulty for name, each in standings.items()}
+        least = min(faults.values(), default=0)
+        barred = set() if fresh else {name for name, count in faults.items() if count > least}
+        if trusted := set(filter(self.trusts, members)):
+            return Checkers(trusted, trusted, self.held, barred)
+        ranks = {
+            name: 0 if each.held else each.proven + each.tested
+            for name, each in standings.items()
+            if not (name in barred or (each.in_doubt if fresh else each.faulty))
+        }
         best = max(ranks.values(), default=None)
-        return Checkers((), {name for name, rank in ranks.items() if rank == best})
+        return Checkers((), {name for name in ranks if ranks[name] == best}, self.held, barred)
 
 
 class Screening(NamedTuple):
@@ -164,6 +210,8 @@ class Screening(NamedTuple):
     """Those whose offers are too large, and count only as far as they are clipped."""
     void: bool = False
     """Only such offers were sent, so nothing would outweigh them. The sync changes no weight."""
+    deferred: Collection[str] = ()
+    """Those that sent an offer which must wait for more steps."""
 
 
 def judge(
@@ -183,40 +231,46 @@ def judge(
     voters |= dict.fromkeys(absent, Claim())
     if _lacks_voters(memory, voters):
         return Screening(memory, put_off=True)
-    crowd = max([len(voters), *(each.crowd for each in memory.standings.values() if each.held)])
-    # Workers that have left still count against the held, or those could become the majority.
-    gone = {f" {at}": Claim() for at in range(crowd - len(voters))}
-    for_others = _medians(memory, part, voters)
-    for_held = _medians(memory, part, voters | gone) if gone else for_others
-    lone = len(claims) + len(absent) == 1
+    crowd = max([len(voters), *(s.crowd for s in memory.standings.values() if s.in_doubt)])
+    for_others, for_doubted = _yardsticks(memory, part, voters, crowd)
     parts, standings = len(memory.medians), dict(memory.standings)
     has_trusted = any(map(memory.trusts, standings))
-    has_tested = any(each.tested and not each.held for each in standings.values())
+    has_tested = any(each.tested and not each.faulty for each in standings.values())
     held, named, vouched, cleared, sound = {}, {}, set(), [], []
-    clipped, spoilers = set(), set[str]()
+    clipped, spoilers, deferred = set(), set[str](), set[str]()
     for name, (size, steps) in offers.items():
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
-        usual, strict, largest = for_held if before.held else for_others
-        before = before._replace(crowd=crowd if before.held else len(voters))
-        outsized = size > FACTOR * usual(0) and size > FACTOR * usual(steps)
-        in_line = not outsized and (memory.trusts(name) or size <= FACTOR * strict(steps))
-        may_vouch = before.tested or not (has_tested or (lone and before.held))
+        usual, strict, largest = for_doubted if before.in_doubt else for_others
+        before = before._replace(crowd=crowd if before.in_doubt else len(voters), deferred=False)
+        trusted = memory.trusts(name)
+        by_steps = bool(steps) and not trusted
+        # An offer that no further step can follow is judged now, by the root of its steps.
+        power = 0.5 if by_steps and claim.last else 0.0
+        outsized = size > FACTOR * usual(0, power) and size > FACTOR * usual(steps, power)
+        hasty = by_steps and not claim.last and size > FACTOR * usual(steps, 1.0)
+        in_line = not (outsized or hasty) and (trusted or size <= FACTOR * strict(steps))
+        may_vouch = not before.faulty and (before.tested or not has_tested)
         if not in_line and size <= claim.vouched and may_vouch:
             vouched.add(name)
             standings[name] = before._replace(held=False)
         elif not dealt and (outsized or (before.held and not in_line)):
             clipped.add(name)
-            spoils = outsized and (claim.clipped_to or size) > FACTOR * usual(steps)
+            spoils = outsized and (claim.clipped_to or size) > FACTOR * usual(steps, power)
             spoilers |= {name} if spoils else set()
             clips = min(before.clips * before.held + (not spoils), parts)
-            limit = min(size, usual(steps), largest(steps))
+            limit = min(size, usual(steps, power), largest(steps))
             standings[name] = before._replace(streak=0, held=True, limit=limit, clips=clips)
         elif outsized or (before.held and claim.last and not in_line):
             # What a worker that stays out of line makes of a batch says nothing about the batch.
-            held[name] = 0.0 if before.held and has_trusted else size
-            standings[name] = before._replace(streak=0, held=True)
+            held[name] = 0.0 if before.faulty or (before.held and has_trusted) else size
+            relapsed = before.faulty or (before.held and not claim.vouched)
+            standings[name] = before._replace(streak=0, held=True, relapsed=relapsed)
             if claim.sent:
                 spoilers.add(name)
+        elif hasty and not before.held:
+            standings[name] = before._replace(streak=0, deferred=True)
+            if claim.sent:
+                deferred.add(name)
         elif not in_line and (before.held or size > FACTOR * largest(steps)):
             standings[name] = before._replace(streak=0)
         elif size and steps:
@@ -228,13 +282,15 @@ def judge(
         if before.held and not standings[name].held:
             cleared.append(name)
         elif (name in held or name in spoilers) and not before.held:
-            named[name] = size / usual(steps)
-    if spoilers or (cleared and dealt):
+            named[name] = size / usual(steps, power)
+    if spoilers or deferred or (cleared and dealt):
         # The others' offers are judged again, and must not count twice in their streaks.
-        changed = {name: standings[name] for name in offers if name in held or name in spoilers}
+        left_out = {*held, *spoilers, *deferred}
+        changed = {name: standings[name] for name in offers if name in left_out}
+        cleared = [] if spoilers else cleared  # A spoiler's own vote may have cleared them.
         changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
-        return Screening(after, True, held, (), named, tuple(cleared), clipped)
+        return Screening(after, True, held, (), named, tuple(cleared), clipped, False, deferred)
     medians = list(memory.medians)
     medians[part] = statistics.median_low(sound) if sound else medians[part]
     after = Memory(tuple(medians), standings)
@@ -279,9 +335,26 @@ def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
     return bool(known and coming) and (len(known) <= coming or max(known) > FACTOR * min(known))
 
 
-def _medians(
-    memory: Memory, part: int, voters: Mapping[str, Claim]
-) -> tuple[Callable[[int], float], ...]:
+def _yardsticks(
+    memory: Memory, part: int, voters: Mapping[str, Claim], crowd: int
+) -> tuple[_Medians, _Medians]:
+    """The medians for the workers that have been in line, and for those in doubt.
+
+    One spike and one wrong rate must make no majority. So a held worker's sizes count only once
+    they have lasted, as after a deliberate change of rate, and only for the others in doubt.
+    """
+    held = {name: memory.standings[name] for name in memory.held & voters.keys()}
+    lasting = {n for n, each in held.items() if each.faulty or each.clips == len(memory.medians)}
+    voters = {**voters, **dict.fromkeys(held.keys() - lasting, Claim())}
+    # In a pair the lower offer decides, so there the other's vote can excuse nothing.
+    sound = {n: claim for n, claim in voters.items() if n not in lasting or len(voters) == 2}
+    # Workers that have left still count against those in doubt, which could become the majority.
+    voters |= {f" {at}": Claim() for at in range(crowd - len(voters))}
+    for_others = _medians(memory, part, sound)
+    return for_others, for_others if len(sound) == len(voters) else _medians(memory, part, voters)
+
+
+def _medians(memory: Memory, part: int, voters: Mapping[str, Claim]) -> _Medians:
     """Returns three medians: a lenient one, a strict one for this part, and one for the largest."""
     stand_in, claims = max(memory.medians), voters.values()
     return (
@@ -291,12 +364,13 @@ def _medians(
     )
 
 
-def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int], float]:
+def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int, float], float]:
     """The median for an offer of so many steps, with every allowance that a sound one needs.
 
     Each trainer enters with its largest offer of the last round, since sound workers may move
-    different parts. One with fewer steps is scaled up. The last round's largest median stands in
-    for one that has no offer, or that is not trusted, as it may be warming up.
+    different parts. One with fewer steps is scaled up, and one with more is scaled down by the
+    given power of their ratio. The last round's largest median stands in for one that has no offer,
+    or that is not trusted, as it may be warming up.
     """
     stand_in = max(memory.medians)
     votes = [
@@ -305,9 +379,12 @@ def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int], float
     ]
 
     @functools.cache
-    def median(steps: int) -> float:
-        scaled = (max(size * max(steps / (own or 1), 1) for size, own in each) for each in votes)
-        return _median([size for size in scaled if size])
+    def median(steps: int, power: float) -> float:
+        def scaled(vote: Offered) -> float:
+            ratio = max(steps, 1) / (vote.steps or 1)
+            return vote.size * max(ratio, math.pow(ratio, power))
+
+        return _median([size for each in votes if (size := max(map(scaled, each)))])
 
     return median
 
@@ -338,6 +415,8 @@ class History:
         self.life = life
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
+        self._clipped: set[int] = set()
+        """The parts whose latest offers were clipped."""
         self._strikes = 0
 
     def claim(self, part: int, offer: Offered | None, mark: float = 0.0) -> Claim:
@@ -355,6 +434,19 @@ class History:
         and momentum.
         """
         self._vouched[part] = size if vouched else 0.0
+
+    def forget_spike(self, screening: Screening, name: str, part: int) -> None:
+        """For a round, the sizes of a passing fault would excuse another worker's."""
+        standing = screening.memory.standings.get(name, Standing())
+        if standing.proven and name in screening.held and not standing.faulty:
+            self._latest, self._vouched = {}, {}
+        if screening.put_off:
+            return
+        if name not in screening.clipped:
+            self._clipped.discard(part)
+        elif standing.proven and part not in self._clipped:
+            self._clipped.add(part)
+            self._latest.pop(part, None)
 
     def renews_optimizer(self, screening: Screening, name: str) -> bool:
         """Whether to reset the inner optimizer: at the 1st, 2nd, 4th... outsized offer in a row.

@@ -1,7 +1,5 @@
 """Makes the result of either DiLoCo independent of its timing."""
 
-from swarmfill.torch.schemes.diloco import roll_call
-from swarmfill.torch.schemes.local.stopwatch import Stopwatch
 from swarmfill.torch.schemes.streaming import sync_thread
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.streaming import PATIENCE_S
@@ -26,10 +24,3 @@ def keep_in_lockstep(monkeypatch, overlap):
         "_steps_left",
         lambda self, syncs=1: steps_left(self, syncs) + overlap * (not self._leaving),
     )
-
-
-def wait_for_slow_trainers(monkeypatch):
-    """No trainer counts as hung, and no round of DiLoCo ends before all have taken their steps."""
-    monkeypatch.setattr(Stopwatch, "hangs", lambda *_: False)
-    for name in ("SLACK_S", "_LEAST_SLACK_S", "PATIENCE_S", "_FIRST_STEP_S"):
-        monkeypatch.setattr(roll_call, name, PATIENCE_S)

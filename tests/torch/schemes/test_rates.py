@@ -12,14 +12,8 @@ import swarmfill
 from swarmfill.torch import StreamingDiLoCo
 from tests.torch import nodes
 from tests.torch.schemes.dilocos import MAKERS, each_scheme
-from tests.torch.schemes.lockstep import keep_in_lockstep, wait_for_slow_trainers
+from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.support import replicated, together
-
-
-@pytest.fixture(autouse=True)
-def patient(monkeypatch):
-    """The bounds below assume that every offer is compared with the others', at equal weights."""
-    wait_for_slow_trainers(monkeypatch)
 
 
 @pytest.fixture
@@ -28,15 +22,9 @@ def lockstep(monkeypatch):
 
 
 @pytest.fixture(params=["in lockstep", "free"])
-def slack(request, scheme):
-    """Runs a test at both timings, and gives a factor for its upper bounds.
-
-    If several parts run free, a step may miss its sync and count in a later one, beside fewer
-    offers. That alone takes a sound run to the bounds, or a few percent past them.
-    """
+def either_timing(request):
     if request.param == "in lockstep":
         request.getfixturevalue("lockstep")
-    return 1.5 if (request.param, scheme) == ("free", "4 parts") else 1.0
 
 
 def sgd(rate):
@@ -119,7 +107,9 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 
 
 @each_scheme
-def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, slack, scheme):
+def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(
+    configs, caplog, either_timing, scheme
+):
     """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
     where timing decides which get those, the weights' move is measured from its end too."""
     models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
@@ -140,8 +130,8 @@ def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, s
         return worker.step
 
     steps, [(before, since)] = max(together(configs, replicas, loop)), start
-    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * slack * (steps - since)
-    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * slack * steps
+    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * (steps - since)
+    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
     assert held_back(caplog) == {"w2"}
 
 
@@ -202,36 +192,18 @@ def one_pass(configs, scheme, rates, each, length=240, apart=False):
     return -groups_weight(replicas[0]), replicas
 
 
-each_fault = pytest.mark.parametrize(
-    "rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str
-)
-
-
-def assert_every_sample_counts(configs, scheme, rates):
-    """Gives the name of the worker that is wild, or else has a flipped weight."""
-
+@each_scheme
+@pytest.mark.parametrize("rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str)
+def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
+    configs, caplog, either_timing, scheme, rates
+):
     def flip(model, index, count, _):
         if max(rates) == 1 and (index, count) == (2, 10):
             model.weight.data[1, 7] = 1e12
 
     moved, _ = one_pass(configs, scheme, rates, each=flip, apart=True)
     assert moved.min() > (0.1 if scheme == "diloco" else 0.32) and moved.max() < 1.02
-    return f"w{rates.index(100) if 100 in rates else 2}"
-
-
-@each_scheme
-@each_fault
-def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
-    configs, caplog, lockstep, scheme, rates
-):
-    faulty = assert_every_sample_counts(configs, scheme, rates)
-    assert held_back(caplog) == {faulty}
-
-
-@each_fault
-def test_every_sample_also_counts_if_the_workers_are_not_in_lockstep(configs, rates):
-    """A sound worker may then be held too: journal/bugs/sound-worker-is-named-as-held-back.md."""
-    assert_every_sample_counts(configs, "4 parts", rates)
+    assert held_back(caplog) == {f"w{rates.index(100) if 100 in rates else 2}"}
 
 
 @each_scheme
@@ -361,7 +333,6 @@ def test_a_held_worker_stays_held_when_it_is_left_alone(configs, lockstep, schem
 
 
 def ranks_train(config, scheme, dealt, wild):
-    wait_for_slow_trainers(pytest.MonkeyPatch())
     job = nodes.Job(scheme, "fsdp", length=400 * dealt or None, optimizer=torch.optim.Adam)
     job.optimizer.param_groups[0]["lr"] = job.scheduler.base_lrs[0] = 1.0 if wild else 1e-3
     with job.replica.join(config) if wild else job.replica.found(config, size=2) as worker:
@@ -401,7 +372,7 @@ def test_a_checkpoint_keeps_the_usual_sizes(configs, tmp_path, scheme):
 
 
 @each_scheme
-def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, slack, scheme):
+def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, either_timing, scheme):
     def rate(step):
         return 1e-5 if step % 6 < 4 else 1e-3
 
@@ -409,7 +380,7 @@ def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, slac
 
 
 @each_scheme
-def test_optimizers_of_one_name_may_need_very_different_rates(configs, slack, scheme):
+def test_optimizers_of_one_name_may_need_very_different_rates(configs, either_timing, scheme):
     adam, plain = (type("Own", (kind,), {}) for kind in (torch.optim.Adam, torch.optim.SGD))
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
-    assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3 * slack
+    assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3

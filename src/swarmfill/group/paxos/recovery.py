@@ -42,6 +42,8 @@ class Survivor(NamedTuple):
     """Its place among the proven members, with 0 for the longest-serving."""
     lineage: Lineage | None = None
     """How it came by its state. A stranded worker cannot say, and earlier releases did not."""
+    held_back: bool = False
+    """Its offers are out of line, so a run would not train while it is the only member."""
 
     @property
     def witness(self) -> bool:
@@ -137,9 +139,10 @@ def weigh(survivors: Sequence[Survivor], wanted: str | None = None) -> Origin:
     )
 
 
-def _fitness(each: Survivor) -> tuple[int, bool, bool, str]:
+def _fitness(each: Survivor) -> tuple[int, bool, bool, bool, str]:
     """Sorts the best origin first. Joiners must be able to dial it, as the only proven member."""
-    return -each.step, each.undialable or not each.witness, not each.proven_member, each.name
+    unfit = each.undialable or not each.witness
+    return -each.step, unfit, not each.proven_member, each.held_back, each.name
 
 
 def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:

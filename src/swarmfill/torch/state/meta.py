@@ -31,10 +31,14 @@ class Unset:
                     )
 
     def adopt(self, named: Iterable[tuple[str, torch.Tensor]]) -> None:
+        given: dict[object, torch.Tensor] = {}  # What was tied by its memory stays so.
         for name, tensor in named:
             if not (tensor.is_meta and type(tensor) in PLAIN and tensor.layout is torch.strided):
                 continue
-            storage = memory.zeros([memory.extent_bytes(tensor)], torch.uint8, self._device)
+            size = memory.extent_bytes(tensor)
+            place = tensor.untyped_storage(), tensor.storage_offset() * tensor.itemsize, size
+            if (storage := given.get(place)) is None:
+                storage = given[place] = memory.zeros([size], torch.uint8, self._device)
             real = memory.view_of(
                 storage.untyped_storage(), tensor.dtype, 0, tensor.shape, tensor.stride()
             )

@@ -16,6 +16,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from swarmfill import shortage
 from swarmfill.config import Config, require_whole
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
@@ -128,6 +129,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """The inner step at which the model's weights are the masters, if they are."""
         self._began_at = 0
         """The inner step of the masters that the model was last given."""
+        self._missed: list[torch.Tensor] = []
+        """With no sampler, the masters from which a trainer began whose round ended without it."""
         self._done = self._moves = self._group_step = 0
         self._mark = 0.0
         """The largest offer that was held back from any of this round's batches."""
@@ -263,8 +266,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
         memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
-        checkers = memory.checkers(staying(update))
-        lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
+        with lender.changing() as (pool, _):
+            checkers = memory.checkers(staying(update), pool.has_fresh)
+            lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
 
     def _end_round(
         self, update: Update, answers: Mapping[str, Answer], screening: Screening
@@ -277,6 +281,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
+        self._keep_missed_work(update, screening)
         applied = not screening.void and self._step_outer(update)
         if applied and self._averaged.group is not None:
             senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
@@ -294,10 +299,19 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
                 hung=hung,
                 failed=failed,
                 held=screening.held,
+                doubted=screening.memory.held,
             )
             self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
         if self._sync_thread:
             self._sync_thread.ended(update.contributors, applied, screening)
+
+    def _keep_missed_work(self, update: Update, screening: Screening) -> None:
+        """No sampler would deal those steps again, so they go out with the trainer's next round."""
+        thread = self._sync_thread
+        has_work = thread and thread.in_round and self._weight and not self.sampler
+        if has_work and self._core.name not in (*update.contributors, *screening.memory.held):
+            masters = self._vector.params
+            self._missed = shortage.patiently(lambda: [each.detach().clone() for each in masters])
 
     def _step_outer(self, update: Update) -> bool:
         vector = self._vector
@@ -408,7 +422,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             offered = Offered(_norm(vector.values), self._moves)
             vector.counts[:] = self._averaged.offer()
             moved = float(np.abs(vector.counts).max(initial=0))
-        return Offer(vector.whole(), self._weight, False, report, offered, self._mark, moved)
+        weight = self._weight / max(self._moves / self._inner_steps, 1)  # A round's at most.
+        return Offer(vector.whole(), weight, False, report, offered, self._mark, moved)
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
         """Starts the next round, and returns whether the state was reloaded meanwhile."""
@@ -416,15 +431,18 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         while True:
             round, end = thread.next_round()
             reloaded |= end.reloaded
+            kept = False
             if self._outdated:
                 self._take_load()
             elif self._held != round.steps:
-                self._restart()
+                kept = self._take_masters(self._missed)
             if end.renew:
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, thread.share, round.finished
-            self._done, self._moves, self._mark, self._failed = 0, 0, 0.0, False
-            self._weight = self._losses = self._losses_weight = 0.0
+            self._done, self._mark, self._failed = 0, 0.0, False
+            self._losses = self._losses_weight = 0.0
+            if not kept:
+                self._moves, self._weight = 0, 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
             self._wind(self._step)
@@ -440,11 +458,19 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return self._tally.steps
 
     def _restart(self) -> None:
+        self._take_masters([])
+
+    def _take_masters(self, began_from: Sequence[torch.Tensor]) -> bool:
+        """The model keeps how far it has moved from any `began_from`. True if it has kept that."""
         spoiled = self._done and self._inner.reset_if_spoiled()
+        if (keeps := bool(began_from) and not spoiled) and self.team:
+            self.team.gather()
         self._inner.begin_write()
         with self._lock:
-            for master, param in zip(self._vector.params, self._params.values(), strict=True):
-                param.detach().copy_(master)
+            for at, param in enumerate(self._params.values()):
+                master, live = self._vector.params[at].detach(), param.detach()
+                live.copy_(master + (live.cpu() - began_from[at]) if keeps else master)
+            self._missed = []
             self._held = self._began_at = self._step = self._tally.steps
         if self.team:
             self.team.scatter()
@@ -453,6 +479,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if spoiled:
             self._inner.reset()
         self._inner.keep_scale()
+        return keeps
 
 
 def _norm(values: torch.Tensor) -> float:

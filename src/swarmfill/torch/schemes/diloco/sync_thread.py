@@ -146,6 +146,11 @@ class PlainSyncThread(SyncThread):
 
     # Its own thread.
 
+    @property
+    def in_round(self) -> bool:
+        """Whether the trainer's model began from the weights that the group has now."""
+        return self._end is None
+
     def called(self, answers: Mapping[str, Answer]) -> None:
         """Comes at the end of a roll call's `apply`."""
         with self._changed:
@@ -159,6 +164,7 @@ class PlainSyncThread(SyncThread):
         """Comes at the end of an `apply` that left the round open. The offer is sent again."""
         with self._changed:
             self._round = self._round._replace(memory=screening.memory)
+            self._history.forget_spike(screening, self._core.name, 0)
             self._renew |= self._history.renews_optimizer(screening, self._core.name)
             if self._core.name in screening.held:
                 self._offer = Offer()
@@ -169,6 +175,7 @@ class PlainSyncThread(SyncThread):
         with self._changed:
             if offered := self._offer.offered:
                 self._history.counted(0, offered.size, name in screening.vouched)
+            self._history.forget_spike(screening, name, 0)
             renew, self._renew = (
                 self._history.renews_optimizer(screening, name) or self._renew,
                 False,

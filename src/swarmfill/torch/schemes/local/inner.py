@@ -24,6 +24,7 @@ from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import mute_gradients
 from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
 from swarmfill.torch.schemes.local.schedules import Schedules
+from swarmfill.torch.schemes.local.ties import twins_among
 from swarmfill.torch.schemes.scaling import expects_overflow, undo_backoffs, unscale, update_scale
 from swarmfill.torch.state.finite import all_finite
 from swarmfill.torch.state.sharding import local
@@ -46,6 +47,7 @@ class Inner:
         clip_norm: float | None,
         inner_steps: int,
         weight_copies: Mapping[str, Meaning] | None,
+        streams: bool = False,
     ) -> None:
         optimizer, scheduler, scaler = bare(optimizer, scheduler, scaler)
         self._optimizers = list(named("optimizer", optimizer, Optimizer).values())
@@ -54,7 +56,13 @@ class Inner:
             raise ConfigError("DiLoCo needs a scheduler that depends on the step alone")
         self.scaler = scaler if scaler and scaler.is_enabled() else None
         self._clip_norm = require_clip_norm(clip_norm)
-        self.params = self._trained(weights)
+        self.stepped = self._trained(weights)
+        """The parameters that get gradients."""
+        self.twins = twins = twins_among(weights.replicated, self.stepped) if streams else {}
+        moved = {twins.get(name, name) for name in self.stepped}
+        self.params = {name: each for name, each in weights.replicated.items() if name in moved}
+        """The values that they move. Of `twins`, which share their memory, only the first."""
+        self._twins = [(self.params[twins[n]], p) for n, p in self.stepped.items() if n in twins]
         states = [list(each.state.values()) for each in self._optimizers]
         if any(torch.is_tensor(leaf) and leaf.is_meta for leaf in pytree.tree_leaves(states)):
             raise ConfigError(
@@ -87,18 +95,20 @@ class Inner:
         The gradient is dropped in the `muted` ranges of the parameters' values, laid end to end. A
         skipped step lowers the loss scale only if `backs_off`.
         """
-        self._watch.check(self.params, group_is_idle)
+        self._watch.check(self.stepped, group_is_idle)
         self.wind_schedulers(step)
         scaler = self.scaler
-        gradients = [param.grad for param in self.params.values() if param.grad is not None]
+        gradients = [param.grad for param in self.stepped.values() if param.grad is not None]
         if not gradients:
             return True
         unscale(scaler, self._optimizers)
         if finite := self.agree(all_finite(gradients)):
             if self._clip_norm:
-                torch.nn.utils.clip_grad_norm_(self.params.values(), self._clip_norm)
+                torch.nn.utils.clip_grad_norm_(self.stepped.values(), self._clip_norm)
             if muted:
-                mute_gradients(self.params.values(), muted)
+                mute_gradients(params := self.params.values(), muted)
+                for first, twin in self._twins:
+                    mute_gradients((twin if each is first else each for each in params), muted)
             self._step_optimizers()
         else:
             log.log(
@@ -110,7 +120,7 @@ class Inner:
         return finite
 
     def zero_grad(self) -> None:
-        self._watch.take(self.params)
+        self._watch.take(self.stepped)
         unscale(self.scaler, ())  # The loop may have unscaled a gradient that was then dropped.
         for optimizer in self._optimizers:
             optimizer.zero_grad()
@@ -186,7 +196,8 @@ class Inner:
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the optimizers' own copies of a parameter."""
-        return [copy for each in self._own for copy in each.copies.following(param)]
+        same = [param, *(twin for first, twin in self._twins if first is param)]
+        return [copy for each in self._own for one in same for copy in each.copies.following(one)]
 
     def begin_write(self) -> None:
         """Between this and `end_write`, the parameters are written, and their copies follow."""

@@ -44,8 +44,6 @@ class Staged:
     """How far the buffers in this sync's window have moved."""
     offer: Offer | None = None
     clipped_to: float = 0.0
-    kept: bool = False
-    """If the copy misses its sync, its work goes out with the part's next sync."""
 
     @property
     def encoded(self) -> bool:
@@ -84,9 +82,9 @@ class Offers:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
         claim = self._history.claim(part, Offered(offer.size, work.moves), work.mark)
-        held = memory.holds(self._name, claim.life)
-        self.are_plain &= not held
-        if offer.size and held and self._dealt:
+        held, deferred = memory.holds(self._name, claim.life), memory.defers(self._name, claim.life)
+        self.are_plain &= not (held or deferred)
+        if offer.size and (deferred or (held and self._dealt)):
             return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
         weight = self._weight(work) * memory.discount(self._name, claim.life)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import torch
 
 from swarmfill.data import resuming
+from swarmfill.outer.screening import Memory
 from swarmfill.state import contents
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.restoring import Saved
@@ -46,10 +47,13 @@ class Recut:
         if began := values[OWN].get("began"):
             settings, trained = tensors.unpack(began)
             values[OWN]["began"] = tensors.pack((settings, flags(trained)))
-        for by_part in ("sizes", "padding"):
-            values["outer"].pop(by_part, None)
+        sources, outer = (
+            [_overlaps(old, *ends) for ends in itertools.pairwise(new)],
+            values["outer"],
+        )
+        outer["sizes"] = Memory.of(len(places), outer.get("sizes")).with_new_parts(sources).plain()
+        outer.pop("padding", None)
         if "sampler" in values:
-            sources = [[*_overlaps(old, *each)] for each in itertools.pairwise(new)]
             values["sampler"] = resuming.with_new_parts(values["sampler"], sources)
         (flat := tensors.Flat()).encode(values)
         specs = tuple(spec for spec, _ in stream)

@@ -112,7 +112,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._inner = self._spread(
             weights,
             lambda own: Inner(
-                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies
+                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies, True
             ),
         )
         params = self._inner.params
@@ -136,7 +136,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         settings |= self._averaged.settings | {"inner_steps": inner_steps, "parts": schedule.parts}
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
-        frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
+        frozen.aliases, moved = weights.aliases | self._inner.twins, {*params, *self._inner.twins}
+        frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in moved}
         self.state = LocalState(
             frozen,
             {"outer": self._synced, **samplers},
@@ -222,6 +223,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         inner_step = self._synced.stopped_at or before.step_after(self._synced.syncs)
         self._synced.shift += inner_step - self._group_steps()
         self._take_shift()
+        levels = (1 << int(settings["bits"])) - 1, (1 << self._synced.bits) - 1
+        self._synced.memory = self._synced.memory.scaled(levels[0] / levels[1])
         self._recut.fill()
         self._synced.seals.bind(None)
         self._fell_short = False
@@ -302,7 +305,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         assert thread
         if thread.lease and not self._borrower.holds(thread.lease):
             return self._finish_step(thread, Header(), used=False)  # The batch is now another's.
-        idle = all(param.grad is None for param in inner.params.values())
+        idle = all(param.grad is None for param in inner.stepped.values())
         batch = self._borrower.in_hand
         carried = batch.mask if batch else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
@@ -456,7 +459,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._start_again(thread)
         if news.renew:
             self._inner.reset()
-        if lease := thread.lease:
+        if lease := news.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
                 self._start_again(thread)  # The batches of its unsent steps are handed out again.
                 self._inner.reset_if_spoiled()
@@ -467,7 +470,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return news
 
     def _start_again(self, thread: StreamingSyncThread) -> None:
-        thread.cancel()
+        thread.cancel(self._borrower.report())
         self._restart()
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
@@ -521,11 +524,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
         """Overwrites one part of the model with the group's weights, and returns a spare copy.
 
-        The sync thread may be changing those weights. Without a sampler a torn read is harmless,
-        because that sync causes another reset. With one it does not, so they are copied first.
+        The sync thread may be changing those weights, so they are copied first.
         """
         synced = self._synced
-        if (self._dealer and self._sync_thread) or part in synced.missed:
+        if self._sync_thread or part in synced.missed:
             self._live.write(part, spare := synced.take_weights(part, spare))
         else:
             self._live.write(part, synced.weights(part))

@@ -19,6 +19,7 @@ import torch
 
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
+from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
 from swarmfill.group.events import Contribute
 from swarmfill.outer.dealer import MOST_ROUNDS_OWED, Hand
@@ -59,6 +60,8 @@ class News:
     """The trainer must reset its inner optimizer."""
     finished: bool = False
     """The sampler has nothing left, and all that was trained has been sent."""
+    lease: Lease | None = None
+    """The lease as of this news. A later one may come with the order to drop its first steps."""
 
 
 class StreamingSyncThread(SyncThread):
@@ -110,6 +113,7 @@ class StreamingSyncThread(SyncThread):
         self.require_running()
         with self._changed:
             news, self._news = self._news, News(self._news.syncs)
+            news.lease = self.lease
             return news
 
     @property
@@ -167,9 +171,14 @@ class StreamingSyncThread(SyncThread):
             if self.lease and self.lease != Lease():
                 self._void, self._ruined, self.lease = self.lease.number, ruined, Lease()
 
-    def cancel(self) -> None:
-        """The live weights are about to be replaced, so no copy or shift fits them any more."""
+    def cancel(self, report: Report) -> None:
+        """The live weights are about to be replaced, so no copy or shift fits them any more.
+
+        If they hold any batch of the present lease, that ends too, so that it is dealt again.
+        """
         with self._changed:
+            if report.reached and self.lease and self.lease.number == report.lease:
+                self.give_up_lease(ruined=False)
             self._staged.clear()
             self._outsized = False
             self._news.shifts, self._news.unsent = dict.fromkeys(self._news.shifts), {}
@@ -221,7 +230,7 @@ class StreamingSyncThread(SyncThread):
             pass  # An offer that was being made has now finished reading the state.
 
     def applying(self) -> None:
-        """Comes at the start of `apply`, and decides which copies' work outlasts a missed sync.
+        """Comes at the start of `apply`, and decides which work outlasts a missed sync.
 
         With a sampler all work does. Without one, the trainer drops what is too large, not finite
         or very old, and takes the group's weights for that part.
@@ -229,9 +238,10 @@ class StreamingSyncThread(SyncThread):
         held = self._synced.memory.holds(self._core.name, self._history.life)
         most_steps = MOST_ROUNDS_OWED * self._schedule.inner_steps
         with self._changed:
-            for staged in self._staged.values():
-                staged.kept = not (held or staged.spoiled or staged.work.steps > most_steps)
-            self._synced.kept = {sync for sync, staged in self._staged.items() if staged.kept}
+            coming = range(self._news.syncs, self._news.syncs + self._schedule.parts)
+            copies = self._staged.items()
+            unfit = {sync for sync, each in copies if each.spoiled or each.work.steps > most_steps}
+            self._synced.dropped = () if self.lease else coming if held else unfit
 
     def applied(self, outcome: Outcome) -> None:
         """Passes the step's outcome on to the trainer. It is called at the end of `apply`."""
@@ -243,7 +253,7 @@ class StreamingSyncThread(SyncThread):
                 header.wanted_syncs for header in outcome.headers.values() if header.wanted_syncs
             ]
             self._syncs_after = self._fitting(statistics.median_low(requests)) if requests else None
-            if put_off and (put_off.held or put_off.cleared or put_off.clipped):
+            if put_off and (put_off.held or put_off.cleared or put_off.clipped or put_off.deferred):
                 self._pace.put_off(time.monotonic())
             for sync in outcome.syncs:
                 self._pass_on(sync)
@@ -251,7 +261,10 @@ class StreamingSyncThread(SyncThread):
             if name in outcome.held:
                 self._staged.clear()
                 self._outsized = self._news.held = True
-            for screening in outcome.screenings:
+            for at, screening in enumerate(
+                outcome.screenings, self._news.syncs - len(outcome.syncs)
+            ):
+                self._history.forget_spike(screening, name, self._schedule.part(at))
                 self._news.renew |= self._history.renews_optimizer(screening, name)
             self._take_hand()
             self._news.finished |= outcome.finished
@@ -267,7 +280,7 @@ class StreamingSyncThread(SyncThread):
             # If the trainer has started again since the offer was made, its new copy has none.
             offer = staged.offer if staged and not staged.clipped_to else None
             self._news.shifts[part] = offer.shift if offer else None
-        elif self.lease is None and not (staged and staged.kept):
+        elif sync.number in self._synced.dropped:
             self._news.shifts[part] = None
         elif staged:
             self._news.unsent[part] = staged.work

@@ -78,8 +78,8 @@ class Synced(OuterState):
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
         """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
-        self.kept: Collection[int] = ()
-        """The syncs through which a trainer with no sampler keeps its work, if it misses them."""
+        self.dropped: Collection[int] = ()
+        """The syncs at which a trainer with no sampler drops its work, if it misses them."""
         self._offers: dict[int, Offer] = {}
         """By sync, this worker's latest."""
         self.syncs_in_step = 1
@@ -211,7 +211,7 @@ class Synced(OuterState):
         """A trainer that keeps its work through a sync must know how far that moved the part."""
         counted, made = self.trainer in sync.counted, self._offers.pop(sync.number, None)
         offer = made if counted else None
-        keeps = self.dealer or sync.number in self.kept
+        keeps = sync.number not in self.dropped
         if keeps and self.trainer and not counted and part not in self.missed:
             self.missed[part] = self._on_host(part)
         shift = offer.base if offer else None

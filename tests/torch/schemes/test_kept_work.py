@@ -1,0 +1,86 @@
+"""A step that `commit` called used reaches the group's weights, or its batch is dealt again."""
+
+import threading
+
+import pytest
+import torch
+
+from swarmfill import Sampler
+from swarmfill.torch import StreamingDiLoCo
+from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme
+from tests.torch.schemes.streaming import PATIENCE_S, wait_for
+from tests.torch.support import together
+
+
+def tally(rows):
+    """Each row is a whole block in each of four parts."""
+    model = torch.nn.ParameterList([torch.zeros(4, rows, 64)])
+    return model, torch.optim.SGD(model.parameters(), 1.0)
+
+
+@each_scheme
+def test_without_a_sampler_an_evaluation_costs_no_finished_step(configs, scheme):
+    built = [tally(2) for _ in "ab"]
+    replicas = [MAKERS[scheme](*each) for each in built]
+    stepped, passed, back = (threading.Event() for _ in range(3))
+
+    def step(index, worker, size=1.0):
+        (-size * built[index][0][0][:, index].sum()).backward()
+        return worker.commit()
+
+    def loop(index, worker):
+        if index:
+            assert step(index, worker).used
+            stepped.set()
+            assert passed.wait(PATIENCE_S)
+            for _ in range(40):
+                while "w1" not in step(index, worker, 0.0).contributors:
+                    pass
+            back.set()
+        while not back.is_set():
+            if stepped.is_set() and worker.step >= 12:
+                passed.set()
+            step(index, worker)
+            assert stepped.wait(PATIENCE_S)
+
+    together(configs, replicas, loop)
+    moved = built[0][0][0][:, 1]  # By its share of the weights, which the timing decides.
+    assert moved.min() > 0.15 and moved.max() < 1.01
+
+
+def test_a_verdict_that_lands_during_a_merge_drops_no_batch_of_the_next_lease(configs, monkeypatch):
+    built, options = [tally(200) for _ in "ab"], {**OPTIONS, "overlap": 2}
+    replicas = [StreamingDiLoCo(*each, sampler=Sampler(200), **options) for each in built]
+    slow, spiked, raced = replicas[1], threading.Event(), threading.Event()
+    merging, shift, apply = threading.Event(), slow._shift, slow._synced.apply
+
+    def apply_during_the_merge(*arguments):
+        if "w1" in (outcome := apply(*arguments)).held:
+            merging.wait(5)  # If the trainer waits for this very sync, the next spike must do.
+        return outcome
+
+    def shift_until_the_verdict(shifts):
+        thread = slow._sync_thread
+        if spiked.is_set() and thread._step == slow._step and not raced.is_set():
+            merging.set()
+            wait_for(lambda: thread._news.held or not thread._staged)
+            if thread._news.held:
+                raced.set()
+        shift(shifts)
+
+    monkeypatch.setattr(slow._synced, "apply", apply_during_the_merge)
+    monkeypatch.setattr(slow, "_shift", shift_until_the_verdict)
+
+    def loop(index, worker):
+        for count, sample in enumerate(worker.batches(range(200))):
+            if spikes := index and count % 6 == 5 and not raced.is_set():
+                spiked.set()
+            (-(1e6 if spikes else 1) * built[index][0][0][:, sample].sum()).backward()
+            worker.commit()
+            if index:
+                spiked.clear()
+
+    together(configs, replicas, loop)
+    assert raced.is_set()
+    moved = replicas[0].synced()["0"]
+    assert moved.min() > 0.45 and moved.max() == pytest.approx(0.75, abs=0.3)
