@@ -36,6 +36,16 @@ and a test in which a frozen bit flipped then read that bit back. Nothing but th
 
 ## Checkpoints
 
-`pull` from the holder's own address would need a second copy of a step while the holder moves on. The holder instead stops applying while it writes,
-and its sidecar queues the updates. That queue may grow to the state's size. By arithmetic that is 750 syncs of a 7B model, or five minutes, so the disk
-needs about 90 MB/s. On a slower one the holder falls behind, and pulls the parts that have changed. The file has one witness, as that of `worker.save` has.
+A checkpoint is of one step, and the storage may take minutes over it, or stall. The file has one witness, as that of `worker.save` has.
+
+| option | outcome |
+| --- | --- |
+| `pull` from the holder's own address | It needs a second copy of a step while the holder moves on. Not built. |
+| Stop applying, and queue the updates | This was the first design. The queue holds 750 syncs of a 7B model, or five minutes, so by arithmetic the storage needed 90 MB/s. On a slower one [decided steps were lost](bugs/slow-bucket-makes-holders-lose-steps.md). |
+| Spill that queue to a disk | The holder would serve no joiner until it had caught up, and a stop would have to replay it all first. Weighed by reading. |
+| Abandon the save when the queue is nearly full | Slow storage would never get a checkpoint. |
+| Copy the whole state first | A boot disk may be slower than the bucket. |
+| **Once an update waits, copy the unread rest from its end, until the copy meets the save** | The holder waits only for the faster of the two. It copies to spare memory, and else to a file with no name. |
+
+Each copied piece is hashed, and the seals are checked before the state is let go. With no room anywhere the holder queues as before, and gives up its vote
+at the cap. A trainer, and any last save, copies nothing, since that would take the disk's time from a save that races a notice.

@@ -28,5 +28,10 @@ waited for its storage could not act on a notice of preemption.
   It also comes before a wait for a donor or for a stopped group, since an operator ends such a wait with a signal. An ordinary repair writes nothing.
 - A newcomer that is misbuilt stops after every restart, and each of its files could be the right state. The first shows the dispute as it began, so that and the latest stay.
   The files of a worker whose `apply` has ever matched are never deleted.
+- A worker that crashes asks for other copies only after its leave is in the log. Asked before, workers that all raise in one step would each count on the others. A leave that is not
+  decided, or a sidecar that has died, shows no copy.
+- A failed last save is not excused by other members, since a program may save on one worker only. Its file comes before any further try, because the length of a notice is unknown.
+- Files from a worker's end are thinned out like the misbuilt newcomer's, but one of a later step stays: a restart from an old checkpoint must not delete the furthest work.
+  Ctrl-C, `interrupt` and an end before the first step write none.
 
-**Limit.** A batch that the worker had begun while it still had company can end it before any file exists. So can a failure that takes all workers at once.
+**Limit.** A kill ends a worker before any file exists, if it takes all at once or comes in a batch that the last had begun while it still had company.

@@ -13,7 +13,7 @@ each tick, so a `pull` deletes nothing if the quota grants not one more byte. A 
 and risks the one file. Writing over an earlier file in place lost: it would corrupt what a reader has open.
 
 **Cost.** Under a quota that is exactly full, `pull` fails where one deletion would have helped. Where deleting frees
-nothing, as under snapshots, each pull still costs one file.
+nothing, as under snapshots, [each pull still cost one file](failing-pulls-delete-the-history.md).
 
 **Test.**
 `tests/checkpoint/test_writers.py::test_a_quota_that_is_far_exceeded_costs_a_pull_nothing_and_a_save_one_file`

@@ -15,7 +15,8 @@ from swarmfill.transfer import root_of
 
 
 def steps_in(folder):
-    return sorted(form.check(form.Stored(path).map()).step for path in folder.iterdir())
+    paths = (each for each in folder.iterdir() if each.suffix != ".deleted-in-vain")
+    return sorted(form.check(form.Stored(path).map()).step for path in paths)
 
 
 def refuse(*_, **__):

@@ -89,19 +89,20 @@ def no_locks(monkeypatch):
 
 
 def test_with_no_locks_writers_still_take_turns(site, monkeypatch, no_locks):
-    site.save(1)
     with monkeypatch.context() as patch, writers.turn(site.path):
         patch.setattr(writers, "TURN_S", 0.1)
-        assert site.save(2) != site.path
-    assert site.save(3) == site.path
+        with writers.turn(site.path) as ours:
+            assert not ours
+    with writers.turn(site.path) as ours:
+        assert ours
 
 
-def test_with_no_locks_a_dead_writers_turn_costs_the_name_once(site, monkeypatch, no_locks):
+def test_with_no_locks_a_dead_writers_turn_costs_one_wait(site, monkeypatch, no_locks):
     site.path.with_name(f".{site.path.name}.held").mkdir()
     with monkeypatch.context() as patch:
         patch.setattr(writers, "TURN_S", 0.1)
-        assert site.save(1) != site.path
-    assert site.save(2) == site.path
+        assert site.save(1) == site.path
+    assert steps_in(site.folder) == [1]
 
 
 def test_a_writer_that_ignores_the_turn_does_not_cost_the_old_file(site, monkeypatch):
@@ -112,18 +113,17 @@ def test_a_writer_that_ignores_the_turn_does_not_cost_the_old_file(site, monkeyp
 
     site.save(1)
     objection = ranking.objection
-    monkeypatch.setattr(writers, "turn", lambda _: contextlib.nullcontext(True))
+    monkeypatch.setattr(writers, "turn", lambda *_: contextlib.nullcontext(True))
     monkeypatch.setattr(ranking, "objection", overtaken)
-    with contextlib.suppress(swarmfill.SwarmfillError):
-        site.save(3)
+    assert site.save(3) == site.path
     assert steps_in(site.folder) == [1, 2, 3]
 
 
-def test_a_writer_that_hangs_in_its_turn_costs_only_the_name(site, monkeypatch):
+def test_a_writer_that_hangs_in_its_turn_costs_only_time(site, monkeypatch):
     with writers.turn(site.path):
         monkeypatch.setattr(writers, "TURN_S", 0.1)
         saved = site.save(3)
-    assert (swarmfill.restore(noise(1), saved), site.path.exists()) == (3, False)
+    assert (swarmfill.restore(noise(1), saved), saved) == (3, site.path)
 
 
 def test_a_save_waits_for_the_room_that_another_draft_gives_back(site, monkeypatch):

@@ -5,11 +5,13 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import errno
+import functools
 import itertools
 import logging
 import os
 import shutil
 import stat
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -57,11 +59,10 @@ class Draft:
             self._target = target_of(path)
             self._through_link = self._target.name != path.name or _was_linked(self._target)
             self._claim()
+            self._keep_whole_draft()
         except OSError as error:
             if error.errno not in history.FULL:  # Otherwise `load` makes room for one more file.
                 raise FolderUnavailable(f"Cannot write beside {path}: {error.strerror}.") from None
-        if self._path:
-            self._forget_cache()
         if resume and self._path and not self._size():
             self._seed()
 
@@ -153,6 +154,7 @@ class Draft:
         with self._writing():
             os.fsync(self._file.fileno())
         self._worthless = False
+        history.note_saved(self._target)
         try:
             writers.tidy(self._target)
             if _leaves_its_disk(self._target):  # To replace it would take the files off a volume.
@@ -162,13 +164,10 @@ class Draft:
                     f"That is unchanged, and step {contents.step} was saved as {path}. "
                     "Remove the link, or give it and that file the same name."
                 )
-            with writers.turn(self._target) as ours:
-                if ours:
-                    terms = contents.keep, doubt, self.rivalry.dispute
-                    placed = retention.place(self._path, self._target, *terms)
-                else:
-                    path = retention.set_beside(self._path, self._target)
-                    placed = Placed(path, "another writer is still replacing it")
+            terms = contents.keep, doubt, self.rivalry.dispute
+            renaming = functools.partial(writers.turn, self._target, ".renaming")
+            with writers.turn(self._target):  # It only holds back writers that are short of room.
+                placed = retention.place(self._path, self._target, *terms, renaming)
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
             raise StorageFailed(
@@ -191,13 +190,30 @@ class Draft:
     def _noted(self, contents: form.Contents, keep: int | None) -> form.Contents:
         keep = retention.told_to_keep(self._target) if keep is None else keep
         linked_as = self._target.name if self._through_link else ""
-        return dataclasses.replace(contents, keep=keep, linked_as=linked_as)
+        written_ms = int(os.fstat(self._file.fileno()).st_mtime * 1000)
+        return dataclasses.replace(contents, keep=keep, linked_as=linked_as, written_ms=written_ms)
 
     def _claim(self) -> None:
         try:
             self._path, self._file, self._resumable = writers.claim(self._target, not self._own)
         except BlockingIOError:
             raise ConfigError(f"Another pull is writing {self._target}.") from None
+
+    def _keep_whole_draft(self) -> None:
+        """The last pull may have failed only to rename it. This one may then fail sooner."""
+        path, target = self._path, self._target
+        if not (path and (size := self._size())):
+            return
+        self._forget_cache()
+        with contextlib.ExitStack() as stack:
+            stack.callback(writers.release, self._file)
+            self._path = None
+            if not (writers.is_worth_a_name(path, target) and _can_add(target, size)):
+                self._path = path
+                stack.pop_all()
+                return
+            writers.give_name(path, target)
+        self._claim()
 
     def _forget_cache(self) -> None:
         """After a failed write, Linux keeps the right bytes in its cache, and never writes them."""
@@ -269,7 +285,7 @@ class Draft:
                 if not fits():
                     found = retention.expendable(target, self.rivalry.answering)
                     found = history.Expendable() if self._is_over_quota() else found
-                    history.make_room(found, folder, size, take)
+                    history.make_room(found, target, size, take)
             except OSError as error:
                 if error.errno in history.FULL and others.are_busy(self._path):
                     return False
@@ -325,6 +341,16 @@ AnyDraft = Draft | BucketDraft
 def draft_at(place: Location, resume: bool = False, own: bool = False) -> AnyDraft:
     """A bucket's drafts are all their writers' own, and none is resumed."""
     return BucketDraft(place) if isinstance(place, Url) else Draft(place, resume, own)
+
+
+def _can_add(target: Path, size: int) -> bool:
+    """With room for only two files, to keep one more would stop every later pull."""
+    try:
+        with tempfile.TemporaryFile(dir=target.parent) as file:
+            os.posix_fallocate(file.fileno(), 0, size)
+    except OSError as error:
+        return error.errno not in history.FULL or any(retention.expendable(target))
+    return True
 
 
 def _size_of(description: Description, room: int) -> int:

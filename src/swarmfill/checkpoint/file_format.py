@@ -82,6 +82,8 @@ class Contents:
     damaged: tuple[tuple[str, int], ...] = ()
     """The tensors in which a bit may have flipped, each with the last step that wrote it."""
     descent: Descent = field(default_factory=Descent)
+    written_ms: int = 0
+    """When the file was written, by its file system's clock, or 0. A copy's own date is later."""
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -105,6 +107,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     linked_as: str = ""
     damaged: str | msgspec.UnsetType = msgspec.UNSET
     descent: str | msgspec.UnsetType = msgspec.UNSET
+    written_ms: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -179,6 +182,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         os.fsencode(contents.linked_as).hex(),
         msgspec.json.encode(contents.damaged).decode() if contents.damaged else msgspec.UNSET,
         msgspec.json.encode(descent).decode() if descent != Descent() else msgspec.UNSET,
+        str(contents.written_ms) if contents.written_ms else msgspec.UNSET,
     )
 
 
@@ -287,6 +291,7 @@ def contents_of(metadata: Metadata) -> Contents:
         os.fsdecode(bytes.fromhex(metadata.linked_as)),
         msgspec.json.decode(metadata.damaged or "[]", type=tuple[tuple[str, Count], ...]),
         msgspec.json.decode(metadata.descent or "{}", type=Descent),
+        max(int(metadata.written_ms or 0), 0),
     )
 
 

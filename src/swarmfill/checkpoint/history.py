@@ -13,9 +13,11 @@ import math
 import os
 import shutil
 import time
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+from swarmfill.checkpoint import file_format as form
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +31,10 @@ _SPARE = 0.1
 _LOOKS, _LOOK_S = 20, 0.05
 """A deleted file keeps its room while it is open, and other writers open each for its header."""
 FULL = (errno.ENOSPC, errno.EDQUOT)
+_IN_VAIN = (
+    "The disk is full, and the last deletion made no room, as under a snapshot. So the earlier "
+    "checkpoints stay. Make room, or remove %s to let one more go."
+)
 
 
 class Expendable(NamedTuple):
@@ -66,21 +72,26 @@ def has_room(folder: Path, size: int) -> bool:
     return _free_bytes(folder) >= size * (1 + _SPARE)
 
 
-def make_room(found: Expendable, folder: Path, size: int, reserve: Callable[[], object]) -> None:
-    """Calls `reserve`, which takes `size` bytes, and deletes files until it succeeds.
+def make_room(found: Expendable, target: Path, size: int, reserve: Callable[[], object]) -> None:
+    """Calls `reserve`, which takes `size` bytes beside `target`, and deletes until it succeeds.
 
     Only a refusal shows a quota, and only a refusal costs the last earlier file or a former run's.
+    Once files have been deleted in vain, no writer deletes for room before `note_saved`.
     """
+    folder, marker = target.parent, _marker_of(target)
     sizes = _freeing(found.suspect) | _freeing(found.earlier)
     spare = len(sizes) - 1
     sizes |= _freeing(found.former)
     # All of them may not be enough, as when another program has filled the disk.
     paths = list(sizes) if _free_bytes(folder) + sum(sizes.values()) >= size else []
+    if paths and marker.exists():
+        log.warning(_IN_VAIN, marker)
+        paths = []
     freed_bytes = 0
     while paths and len(sizes) - len(paths) < spare and freed_bytes < size:
         if has_room(folder, size):
             break
-        freed_bytes += sizes[paths[0]] * _give_up(paths)
+        freed_bytes += _give_up(paths, sizes)
     looks_left = _LOOKS
     while True:
         try:
@@ -89,13 +100,24 @@ def make_room(found: Expendable, folder: Path, size: int, reserve: Callable[[], 
             if error.errno not in FULL:
                 raise
             if paths and freed_bytes < size:
-                freed_bytes += sizes[paths[0]] * _give_up(paths)
+                freed_bytes += _give_up(paths, sizes)
             elif freed_bytes and (looks_left := looks_left - 1):
                 time.sleep(_LOOK_S)
             else:
+                if freed_bytes:
+                    with contextlib.suppress(OSError):
+                        marker.touch()
                 raise
         else:
             return
+
+
+def note_saved(target: Path) -> None:
+    delete(_marker_of(target))
+
+
+def _marker_of(target: Path) -> Path:
+    return target.with_name(f".{target.name}.deleted-in-vain")
 
 
 def delete(path: Path) -> bool:
@@ -118,15 +140,24 @@ def _least_first(paths: Iterable[Path]) -> dict[Path, os.stat_result]:
     for path in sorted(paths):
         with contextlib.suppress(FileNotFoundError):
             found.append((path, path.stat()))
-    return dict(found[index] for index in by_worth([now - stat.st_mtime for _, stat in found]))
+    return dict(found[index] for index in by_worth([now - _made_at_s(*each) for each in found]))
+
+
+def _made_at_s(path: Path, stat: os.stat_result) -> float:
+    with contextlib.suppress(OSError, ValueError):
+        if 0 < (written_ms := form.read(form.Stored(path)).written_ms) < stat.st_mtime * 1000:
+            return written_ms / 1000
+    return stat.st_mtime
 
 
 def _freeing(paths: Iterable[Path]) -> dict[Path, int]:
     return {path: stat.st_size for path, stat in _least_first(paths).items() if stat.st_nlink == 1}
 
 
-def _give_up(paths: list[Path]) -> bool:
-    if deleted := delete(path := paths.pop(0)):
-        danger = "" if paths else " A ruined state can now replace the only good one."
-        log.warning("The disk is full, so %s was deleted.%s", path, danger)
-    return deleted
+def _give_up(paths: list[Path], sizes: Mapping[Path, int]) -> int:
+    """Deletes the first, and returns its size."""
+    if not delete(path := paths.pop(0)):
+        return 0
+    danger = "" if paths else " A ruined state can now replace the only good one."
+    log.warning("The disk is full, so %s was deleted.%s", path, danger)
+    return sizes[path]

@@ -16,6 +16,7 @@ from typing import IO, Any
 from swarmfill import shortage
 from swarmfill.checkpoint import history, retention
 from swarmfill.checkpoint.copies import Copy
+from swarmfill.net.machine import machine_id
 
 log = logging.getLogger(__name__)
 
@@ -65,9 +66,12 @@ def _claim_shared(target: Path) -> tuple[Path, IO[Any]]:
 
 
 @contextlib.contextmanager
-def turn(target: Path) -> Iterator[bool]:
-    """False if another writer kept its turn too long."""
-    path, give_up_at = target.with_name(f".{target.name}.turn"), time.monotonic() + TURN_S
+def turn(target: Path, kind: str = "") -> Iterator[bool]:
+    """False if another writer kept its turn too long.
+
+    Some file systems lock only within each machine, so the turn is a folder as well as a lock.
+    """
+    path, give_up_at = target.with_name(f".{target.name}{kind}.turn"), time.monotonic() + TURN_S
     with contextlib.ExitStack() as stack:
         while ours := time.monotonic() < give_up_at:
             try:
@@ -83,7 +87,27 @@ def turn(target: Path) -> Iterator[bool]:
             stack.callback(history.delete, path)
             with contextlib.suppress(OSError):
                 os.fchmod(file.fileno(), 0o666)  # For other users' writers.
+            ours = stack.enter_context(_turn_among_machines(path.with_suffix(".held")))
             break
+        yield ours
+
+
+@contextlib.contextmanager
+def _turn_among_machines(folder: Path) -> Iterator[bool]:
+    """For the writer that has the lock, so a folder that bears its machine's id is a dead one's."""
+    mark = folder / str(machine_id() or os.urandom(8).hex())
+    with contextlib.suppress(OSError):
+        mark.rmdir()
+        folder.rmdir()
+    with contextlib.ExitStack() as stack:
+        ours = stack.enter_context(_turn_without_locks(folder))
+        if not (ours or folder.exists()):  # Another machine has died in its turn.
+            ours = stack.enter_context(_turn_without_locks(folder))
+        if ours:
+            stack.callback(_remove, mark)
+            with contextlib.suppress(OSError):
+                mark.mkdir()
+                folder.chmod(0o777)  # For other users' writers.
         yield ours
 
 
@@ -120,6 +144,8 @@ def _modified_ns(path: Path) -> int:
 
 def _remove(folder: Path) -> None:
     with contextlib.suppress(OSError):
+        for mark in folder.iterdir():
+            mark.rmdir()
         folder.rmdir()
 
 
@@ -165,14 +191,17 @@ def tidy(target: Path, short_of_room: bool = False) -> None:
             abandoned = time.time() - path.stat().st_mtime > _ABANDONED_S
             if short_of_room or abandoned:
                 with _lock(path, os.O_RDONLY, if_possible=abandoned):
-                    if _is_worth_a_name(path, target, short_of_room):
-                        kept = retention.set_beside(path, target)
-                        log.warning("A save that was cut short had finished %s.", kept)
+                    if is_worth_a_name(path, target, short_of_room):
+                        give_name(path, target)
                     else:
                         path.unlink()
 
 
-def _is_worth_a_name(draft: Path, target: Path, short_of_room: bool) -> bool:
+def give_name(draft: Path, target: Path) -> None:
+    log.warning("A save that was cut short had finished %s.", retention.set_beside(draft, target))
+
+
+def is_worth_a_name(draft: Path, target: Path, short_of_room: bool = False) -> bool:
     """A pull's may be a mere copy that it began from, and gives way to a worker's last save."""
     if not (copy := Copy.at(draft)):
         return False

@@ -9,6 +9,7 @@ from collections.abc import Collection
 
 from swarmfill.checkpoint import ranking
 from swarmfill.checkpoint.bucket import manifest as manifests
+from swarmfill.checkpoint.bucket import origin
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, BucketManifest, part_key
 from swarmfill.checkpoint.file_format import Contents
@@ -107,7 +108,7 @@ class Catalog:
 def data_of(bucket: Bucket, identity: str) -> dict[str, ListedObject]:
     """By key. Only objects with a writer's names count."""
     found = bucket.list(f"{DATA}/{identity}").objects
-    own = (name for name in found if len(name) >= 6 and name.isdigit())
+    own = (name for name in found if (len(name) >= 6 and name.isdigit()) or name == origin.NAME)
     return {f"{DATA}/{identity}/{name}": found[name] for name in own}
 
 

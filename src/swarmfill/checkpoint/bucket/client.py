@@ -24,6 +24,8 @@ REQUESTS = 16
 """So many may be under way at once."""
 _DEFAULTS = {f"{cloud}_TIMEOUT": "150s" for cloud in ("AWS", "GOOGLE", "AZURE")}
 """For one request. With obstore's 30 s, a writer would need 36 Mbit/s to itself."""
+_PLAIN_DELETES = {"AWS_DISABLE_BULK_DELETE": "true"}
+"""obstore would send each one as a bulk request, which some providers lack."""
 
 
 class ListedObject(NamedTuple):
@@ -67,7 +69,7 @@ class Bucket:
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.DEVNULL,
                     pass_fds=descriptors,
-                    env={**_DEFAULTS, **os.environ, "PYTHONPATH": path},
+                    env={**_DEFAULTS, **_PLAIN_DELETES, **os.environ, "PYTHONPATH": path},
                     start_new_session=True,
                 )
             stack.callback(process.wait)

@@ -17,7 +17,7 @@ import msgspec
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import history, ranking
 from swarmfill.checkpoint.bucket import manifest as manifests
-from swarmfill.checkpoint.bucket import pruning
+from swarmfill.checkpoint.bucket import origin, pruning
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current, data_of
 from swarmfill.checkpoint.bucket.client import Bucket
 from swarmfill.checkpoint.bucket.manifest import BucketManifest, part_key
@@ -37,6 +37,11 @@ def require_folder(url: Url) -> None:
         raise ConfigError(f"{url} would be one manifest. Name the folder to save in.")
 
 
+def _is_history(new: Remote, best: Remote) -> bool:
+    """It is as if `new` had been current for a moment, and its own URL may be gone already."""
+    return ranking.supersedes(best, new)
+
+
 class BucketDraft:
     """It has the methods of a folder's `Draft`, and keeps nothing on this machine."""
 
@@ -53,6 +58,9 @@ class BucketDraft:
             on_failure.enter_context(self._bucket)
             try:  # Missing rights should show before a state is pulled or held still.
                 self._bucket.put(part_key(self._id, next(self._numbers)))
+                dates = (each.written_at_s for each in data_of(self._bucket, self._id).values())
+                self._begun_at_s = max(dates, default=0.0)
+                origin.note(self._bucket, self._id, self._begun_at_s)
                 self._catalog.refresh()
                 last = current(self._catalog.checkpoints)
             except OSError as error:
@@ -70,7 +78,7 @@ class BucketDraft:
             if may_delete:
                 if self._upload:
                     self._upload.settle()
-                self._bucket.delete(data_of(self._bucket, self._id))
+                pruning.delete_data(self._bucket, self._id, data_of(self._bucket, self._id))
 
     def capture(self) -> NoReturn:
         raise TypeError("a checkpoint that is being pulled has no step to serve")
@@ -113,6 +121,9 @@ class BucketDraft:
     def place(self, contents: form.Contents, doubt: str = "") -> Placed:
         try:
             new = self._ranked(contents, doubt)
+            if twin := self._twin_of(new):  # `close` deletes this upload.
+                where, own = Url(f"{self._url}/{twin.key}"), new.manifest
+                return Placed(where, own.objection, unit=contents.unit, disputed=own.disputed)
             self._commit(new)
             best = current(self._catalog.checkpoints)
         except OSError as error:
@@ -126,10 +137,20 @@ class BucketDraft:
         reason, disputed = new.manifest.objection, new.manifest.disputed
         if not reason and not best:
             reason, disputed = "an unrelated run was saved at the same time", True
-        elif not reason and best and not ranking.is_same(best, new):
+        elif not reason and best and not (ranking.is_same(best, new) or _is_history(new, best)):
             reason = "another writer saved a better checkpoint at the same time"
         where = Url(f"{self._url}/{new.key}") if reason else self._url
         return Placed(where, reason, unit=contents.unit, disputed=disputed)
+
+    def _twin_of(self, new: Remote) -> Remote | None:
+        """On a disk, equal states that go beside the current one share a name. So they do here."""
+        for each in self._catalog.checkpoints if new.manifest.objection else ():
+            ours, theirs = new.contents, each.contents
+            same = each.label == new.label and ours.run == theirs.run and ranking.is_same(each, new)
+            knows_all = {*theirs.revocations} >= {*ours.revocations}
+            if same and knows_all and each.manifest.objection and each.whole:
+                return each
+        return None
 
     def _ranked(self, contents: form.Contents, doubt: str) -> Remote:
         """Finishes the upload, and records how it compares with the current checkpoint."""
@@ -142,6 +163,7 @@ class BucketDraft:
             id=self._id,
             # Later than all that it has seen, whatever their writers' clocks said.
             saved_at_s=max(time.time(), others[-1].saved_at_s + 0.001 if others else 0),
+            begun_at_s=self._begun_at_s,
             not_finite=self.store().survey.not_finite(),
             metadata=form.metadata_of(contents),
             parts=parts,
@@ -178,9 +200,8 @@ class BucketDraft:
             bucket.delete([new.key])
             raise OSError(errno.EIO, "it was paused for so long that its objects may be deleted")
         with contextlib.suppress(OSError):
-            bucket.delete(
-                objects.keys() - {part_key(self._id, p.number) for p in new.manifest.parts}
-            )
+            needed = {part_key(self._id, each.number) for each in new.manifest.parts}
+            bucket.delete(objects.keys() - needed - {origin.key_of(self._id)})
 
     def _failure(self, error: OSError) -> SwarmfillError:
         self._may_delete = False  # It would only wait for the same error again.

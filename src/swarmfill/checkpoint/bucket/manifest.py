@@ -42,6 +42,8 @@ class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     id: Annotated[str, msgspec.Meta(pattern=rf"^{ID.pattern}\Z")]
     version: int = VERSION
     saved_at_s: float
+    begun_at_s: float = 0.0
+    """By the server's clock. A manifest of 22d16f27 lacks it."""
     objection: str = ""
     """Why its writer found that it must not become the current checkpoint, if it did."""
     disputed: bool = False

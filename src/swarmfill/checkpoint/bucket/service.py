@@ -24,6 +24,8 @@ _LENGTHS = struct.Struct("<QQ")
 _PIECE_BYTES = 256 << 10
 _PART_BYTES = 16 << 20
 """A larger object is uploaded in parts, of which S3 takes 10,000."""
+_PATIENT: Any = {"max_retries": 1000}
+"""obstore then tries a request for three minutes. Its ten tries are used up in three seconds."""
 
 
 class Channel:
@@ -62,9 +64,10 @@ def _nonzero(count: int) -> int:
     return count
 
 
-def _answer(store: Any, channel: Channel) -> None:
+def _answer(stores: _Stores, channel: Channel) -> None:
     """It sends any object's bytes as they arrive, and then a message with the outcome."""
     (verb, key), size = channel.receive()
+    store = stores.patient if stores.has_answered else stores.hasty
     part_bytes = max(_PART_BYTES, size // 9_000)
     parts = (channel.read(min(part_bytes, size - at)) for at in range(0, size, part_bytes))
     answer: dict[str, Any] = {}
@@ -86,6 +89,7 @@ def _answer(store: Any, channel: Channel) -> None:
                 (each["path"], each["size"], each["last_modified"].timestamp())
                 for each in found["objects"]
             ]
+        stores.has_answered = True
     except BaseException as error:  # A panic in Rust is no `Exception`.
         code = errno.ENOENT if isinstance(error, FileNotFoundError) else errno.EIO
         answer["error"] = code, _reason(error)
@@ -111,11 +115,26 @@ class _Unusable:
         raise self._error
 
 
-def _serve(store: Any, channel: Channel) -> None:
+class _Stores:
+    """A bucket that is away from the start says so soon. Work under way outlasts an outage."""
+
+    def __init__(self, url: str) -> None:
+        self.has_answered = False
+        self.hasty: Any
+        self.patient: Any
+        try:
+            from obstore.store import from_url
+
+            self.hasty, self.patient = from_url(url), from_url(url, retry_config=_PATIENT)
+        except BaseException as error:
+            self.hasty = self.patient = _Unusable(error)
+
+
+def _serve(stores: _Stores, channel: Channel) -> None:
     try:
         with contextlib.suppress(OSError):
             while True:
-                _answer(store, channel)
+                _answer(stores, channel)
     finally:
         os._exit(0)
 
@@ -124,16 +143,10 @@ def _main(url: str, descriptors: list[int]) -> None:
     # A notice of preemption may go to every process of the job, and a save must outlast it.
     for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2:
         signal.signal(number, signal.SIG_IGN)
-    store: Any
-    try:
-        from obstore.store import from_url
-
-        store = from_url(url)
-    except BaseException as error:
-        store = _Unusable(error)
+    stores = _Stores(url)
     for each in descriptors:
         channel = Channel(socket.socket(fileno=each))
-        threading.Thread(target=_serve, args=(store, channel), daemon=True).start()
+        threading.Thread(target=_serve, args=(stores, channel), daemon=True).start()
     # It ends with its parent, also while every thread waits for the bucket.
     hangup = select.poll()
     hangup.register(descriptors[-1], select.POLLHUP)

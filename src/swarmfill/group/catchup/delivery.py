@@ -27,6 +27,9 @@ from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _UPDATE_OVERHEAD_BYTES = 1024
 """Counted for each update, so that a backlog of empty ones is bounded too."""
+_VOTERS_CAPS = 2
+"""A standby gets so many times its cap while it votes, which it stops doing beyond the first."""
+_LAG_S = 10.0
 _LENGTH_OF_OTHERS = (
     ". This founder had given no gradient, so the run has trained only on other workers'. If their "
     "length is wrong, found the run again from its first state, and give `found` the `length`"
@@ -39,7 +42,8 @@ class Delivery:
         self.step = self.applied = step
         self.tests_links = step == LATEST
         self._cap_bytes = backlog_bytes
-        self._backlog: deque[tuple[int, int]] = deque()
+        self._backlog: deque[tuple[int, int, float]] = deque()
+        """Each update's step, its size, and when it was delivered."""
         self._backlog_bytes = 0
         self._view: View | None = None
         self._standing: Standing | None = None
@@ -49,6 +53,16 @@ class Delivery:
     @property
     def current(self) -> bool:
         return self._view is not None and self._view.index == self._context.view.index
+
+    @property
+    def is_overdrawn(self) -> bool:
+        """This standby must give up its vote, or it would accept updates that it cannot keep."""
+        is_over = len(self._backlog) > 1 and self._backlog_bytes > self._cap_bytes
+        return is_over and self._is_voting_standby()
+
+    @property
+    def lags(self) -> bool:
+        return bool(self._backlog) and self._context.clock.now - self._backlog[0][2] > _LAG_S
 
     def start_at(self, step: int) -> bool:
         """Whether a first view of this step is the one that the trainer has asked for."""
@@ -81,9 +95,10 @@ class Delivery:
         while entry := log.after(self._view.index):
             size = len(entry.payload) + _UPDATE_OVERHEAD_BYTES
             if entry.record.update:
-                if self._backlog and self._backlog_bytes + size > self._cap_bytes:
+                cap_bytes = self._cap_bytes * (_VOTERS_CAPS if self._is_voting_standby() else 1)
+                if self._backlog and self._backlog_bytes + size > cap_bytes:
                     break
-                self._backlog.append((entry.view.step, size))
+                self._backlog.append((entry.view.step, size, self._context.clock.now))
                 self._backlog_bytes += size
             self._deliver(self._view, entry)
             self._view, self.step = entry.view, entry.view.step
@@ -93,6 +108,13 @@ class Delivery:
                 f"updates between are over the backlog's cap of {self._cap_bytes:,} bytes"
             )
         return None
+
+    def _is_voting_standby(self) -> bool:
+        """As of the last record that was delivered. One that pulls has no copy to keep up."""
+        view, context = self._view, self._context
+        if not (view and self.member and context.me.standby and context.root_report):
+            return False
+        return context.me.name in view.voters and context.me.name not in view.ranked
 
     def _deliver(self, before: View, entry: Entry) -> None:
         outputs, update = self._context.outputs, entry.record.update

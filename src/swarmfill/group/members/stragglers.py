@@ -33,6 +33,8 @@ class TrainerWatch:
         """It is not waited for until it stirs."""
         self.repairing = False
         """It is not waited for until it has caught up."""
+        self.is_overdrawn = False
+        """It is a standby's, and its backlog has passed the cap."""
         self.patience_s = 0.0
         """The shortest deadline that the trainer has asked for."""
         self._repaired_step = math.inf

@@ -67,7 +67,7 @@ class Requester:
             return RequestKind.ADMIT if self.admitting and not self._leaving_since else None
         if self._leaving_since:
             return RequestKind.LEAVE
-        if self._trainer.hung or self._blocks_audit_result():
+        if self._trainer.hung or self._trainer.is_overdrawn or self._blocks_audit_result():
             return RequestKind.RESIGN
         # With a rank, one that is pulling again would pass for a holder of the state.
         may_train = self._trainer.alive and not self._trainer.repairing

@@ -1,0 +1,16 @@
+# The next pull destroyed a whole draft that could not be renamed
+
+Subject: Operators. Rank 2. Fixed.
+
+**Found by.** An independent test, by a model.
+
+**How it showed.** One pull failed at its rename and the next at a write. Step 80 had been whole on the disk, and step
+15 remained.
+
+**Cause.** Every pull wrote into `FILE.partial`, whatever that held.
+
+**Fix.** A pull first gives a whole draft a name beside the checkpoint, and stops if it cannot. With room for only two
+files it writes into the draft as before, since [to keep it would stop all pulls](whole-partial-is-deleted.md). No pull
+had reported that step as saved.
+
+**Test.** `tests/checkpoint/test_clean_up.py::test_a_pull_that_fails_leaves_the_last_ones_whole_draft`
