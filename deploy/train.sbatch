@@ -48,7 +48,10 @@ done
 
 export PATH SWARMFILL_NEIGHBORS SWARMFILL_FOUNDER_WAIT_S=30
 export -f address_of worker
-trap : TERM  # The workers are saving, and would be killed if this shell ended.
-# srun kills them on a TERM of its own, which `scancel --full` sends to this shell's process group.
+# A TERM for this shell or its process group, as from `scancel --full`, must reach the workers, who
+# save. It must not reach srun, which would kill them, and they are also killed if this shell ends.
+trap 'scancel --quiet --signal=TERM "$SLURM_JOB_ID" || true' TERM
 setsid --wait srun --export=ALL --label --no-kill --kill-on-bad-exit=0 --wait=0 \
-  "$BASH" -c 'worker "$@"' worker "$@"
+  "$BASH" -c 'worker "$@"' worker "$@" &
+while kill -0 $! 2>/dev/null; do wait $! || true; done
+wait $!

@@ -64,7 +64,9 @@ def main():
         shutil.copy(ROOT / "deploy" / name, ".")
     shutil.copy(TEXT, "text.txt")
     Path("worker0/found").write_text("new")
-    shell(f"sbatch --nodes=2 train.sbatch {' '.join(SMALL)}")
+    shell(
+        f"sbatch --export=PATH,SLURM_CONF,OMP_NUM_THREADS --nodes=2 train.sbatch {' '.join(SMALL)}"
+    )
     starts(log, 1)
     assert sorted(how for _, how in starts(log, 2)) == ["join", "new"]
 
@@ -85,6 +87,10 @@ def main():
     starts(log, 4)
     again = {how: step for step, how in starts(log, 5)[3:]}
     assert again.keys() == {"join", "restore"} and again["restore"] >= rejoined_at > 0
+
+    shell("scancel --full --signal=TERM 1")
+    eventually(lambda: not shell("squeue -h").strip())
+    assert log.read_text().count("Saved step") == 4
 
 
 if __name__ == "__main__":

@@ -40,7 +40,10 @@ async def ask(address: str, credentials: Credentials, question: wire.AskEmpty) -
 
 def require_accepted(credentials: Credentials, answers: Mapping[str, object]) -> None:
     """Raises `CredentialsError` if the refusals are this machine's fault, which no wait mends."""
-    credentials.check(credentials.name)
+    try:
+        credentials.check(credentials.name)
+    except CredentialsError as error:  # Of the documented type, as a join raises it.
+        raise CredentialsError(str(error)) from None
     if credentials.identity.expires_at_s < time.time():
         Credentials.load(credentials.folder)  # It raises, unless a renewal has just come.
     foreign = [each for each in answers.values() if isinstance(each, OtherRun)]

@@ -116,8 +116,7 @@ class Note(msgspec.Struct, frozen=True):
     def is_followed_by(self, other: Note) -> bool:
         """That one is of a later handover."""
         ours, theirs = self.origin, other.origin
-        is_later = are_related(ours.run, theirs.run) and bool(succeeds(theirs, ours))
-        return is_later and not other.is_provisional
+        return are_related(ours.run, theirs.run) and bool(succeeds(theirs, ours))
 
     def naming(self, founder: str, term: int, force: Force | None = None) -> Note:
         named = replace(self, founder=founder, term=term, used=not self.is_open)

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from swarmfill.config import Config
-from swarmfill.descent import OfRun, are_related, choosing, line_of, succeeds
+from swarmfill.descent import OfRun, Origin, are_related, choosing, continuing, line_of, succeeds
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import looking, notes, wire
@@ -52,14 +52,15 @@ class TakeOver:
                 "worker. Nothing was changed."
             )
         shared += looking.notes_in(answers)
-        for later in filter(note.is_followed_by, shared):
+        for later in (x for x in shared if note.is_followed_by(x) and not x.is_provisional):
             raise SwarmfillError(
                 f"This worker's copy is of step {note.step}, and it missed a later handover, at "
                 f"step {later.step}. Choose a worker that saved that. Nothing was changed."
             )
         seen: list[OfRun] = [*looking.states_in(answers)]
         self.has_gone_on = any(each.run == note.run and not each.is_open for each in shared)
-        self.has_gone_on |= any(succeeds(each, own) for each in seen)
+        self.has_gone_on |= any(succeeds(x, own) for x in (*seen, *(y.origin for y in shared)))
+        seen += [Origin(own.run, continuing(own))] if self.has_gone_on else []
         seen += (origin for each in shared for origin in each.origins)
         self._known = [each for each in seen if are_related(each.run, own.run)]
         if self.has_gone_on and not self._forces:
