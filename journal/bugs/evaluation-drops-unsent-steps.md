@@ -10,6 +10,7 @@ Under plain DiLoCo, a pause of 4 s cost the 80 steps before it.
 **Cause.** A trainer that had prepared no offer for a sync took the group's weights in place of its own. Only with a sampler did it keep its work.
 
 **Fix.** It now keeps the work in both schemes, adds what the group has done meanwhile, and offers it at the next sync, with a round's weight at most. A held worker still drops it.
+A step that spans more syncs than a trainer may prepare for takes the parts that have waited longest, or the same ones could be left out in every round.
 
 **Cost.** A trainer that misses syncs holds a copy of those parts' weights until its next commit, as it did with a sampler. In a long pause that is 2 bytes for each parameter under streaming, and 4 under plain DiLoCo.
 

@@ -102,10 +102,11 @@ static void step_run(Share *share, size_t start, size_t stop) {
 static void add_run(Share *share, size_t start, size_t stop) {
     const Pass *pass = share->pass;
     size_t rest = (stop - start) % ROW_VALUES, end = stop - rest;
-    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES);
+    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE);
     if (!rest) return;
     uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
-    builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1);
+    builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1,
+                               pass->step.dither + end * PLACE_STRIDE);
     memcpy(pass->live + 2 * end, live, 2 * rest);
 }
 
@@ -258,9 +259,10 @@ PyObject *sync_add(PyObject *module, PyObject *args) {
     Pass pass = {.work = add_run};
     Py_buffer live, shift;
     int threads;
-    if (!PyArg_ParseTuple(args, "O&iw*y*", variant_converter, &pass.variant, &threads, &live, &shift)) return NULL;
+    unsigned turn;
+    if (!PyArg_ParseTuple(args, "O&iw*y*I", variant_converter, &pass.variant, &threads, &live, &shift, &turn)) return NULL;
     if (require(live.len % 2 == 0 && shift.len == 2 * live.len, "the shift has a float32 for each bfloat16")) {
-        pass.values = live.len / 2, pass.live = live.buf, pass.shift = shift.buf;
+        pass.values = live.len / 2, pass.live = live.buf, pass.shift = shift.buf, pass.step.dither = turn * TURN_STRIDE;
         run_pass(&pass, threads);
     }
     release((Py_buffer *[]){&live, &shift, NULL});

@@ -193,12 +193,15 @@ static TARGET void masked_step(Step step, const Masks *masks) {
     else FOR_BITS(step.bits, step_at, step, 1, masks, 4);
 }
 
-static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows) {
+static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither) {
+    Words dither;
+    for (int lane = 0; lane < LANES; lane++) dither[lane] = first_dither + lane * PLACE_STRIDE;
     for (; rows; rows--, live += 2 * ROW_VALUES, shift += 4 * ROW_VALUES) {
         fetch(live, 2, AHEAD_BYTES / 16), fetch(shift, 4, AHEAD_BYTES / 8);
         EACH_VECTOR(at) {
             Words sum = settled(load(live, at, 2) + load(shift, at, 4));
-            store(live, at, ROUNDED(sum), 2);
+            store(live, at, sum + (dither & 0xffff), 2);
+            dither += LANES * PLACE_STRIDE;
         }
     }
 }

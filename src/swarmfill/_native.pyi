@@ -68,8 +68,8 @@ def sync_step(
     """Steps the part in place, and returns its blocks' hashes before and after. Each `still` holds
     starts and stops as int64. With this worker's `own` offer, it also writes the `shift`."""
 
-def sync_add(variant: str, threads: int, live: memoryview, shift: memoryview, /) -> None:
-    """Adds float32 values to bfloat16 ones."""
+def sync_add(variant: str, threads: int, live: memoryview, shift: memoryview, turn: int, /) -> None:
+    """Adds float32 values to bfloat16 ones, with that turn's dither."""
 
 def accept_stream(fd: int, /) -> None:
     """Takes over a socket, which joins the inlet or outlet whose key it proves, or is closed."""

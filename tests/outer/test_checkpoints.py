@@ -41,7 +41,7 @@ def ties_go_up(monkeypatch):
 @pytest.mark.usefixtures("ties_go_up")
 @pytest.mark.parametrize("kind", KINDS)
 def test_one_of_3bb0b7c_restores_whole_and_goes_on_as_that_release_did(kind, configs, tmp_path):  # noqa: F811
-    program = Program(kind, outer_rate=None, outer_momentum=None)
+    program = Program(kind)
     step = swarmfill.restore(program.replica.state, path := DATA / f"{kind}-{SAVED_AT}.safetensors")
     assert_holds(program.replica, program.model, path)
     ours = program.train(configs[0], step, ENDS_AT, tmp_path / "later")

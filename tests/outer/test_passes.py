@@ -12,6 +12,7 @@ from swarmfill import _native
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.outer.passes import VARIANTS, Own, Passes, Step, blocks_in, row_bytes
 from swarmfill.torch.memory import array_of as plain
+from swarmfill.torch.schemes.dither import dithered
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
 from tests.torch.conftest import one_thread  # noqa: F401
@@ -141,8 +142,11 @@ def test_a_shift_is_added_as_pytorch_adds_it(variant):
     for seed in range(20):
         case = Case(seed, variant, torch.bfloat16, 4, SPECIAL + NOT_FINITE)
         ours, shift = case.part[0], values(case.random, case.count, SPECIAL + NOT_FINITE)
-        theirs, after = ours.clone().add_(shift), plain(case.part[1]).tobytes()
-        case.passes.add(plain(ours), shift.numpy())
+        theirs, after = (
+            dithered(ours.float().add_(shift), seed).bfloat16(),
+            plain(case.part[1]).tobytes(),
+        )
+        case.passes.add(plain(ours), shift.numpy(), seed)
         assert_same(ours, theirs)
         assert plain(case.part[1]).tobytes() == after
 
@@ -183,7 +187,7 @@ def test_buffers_that_do_not_fit_are_refused_before_anything_is_written(variant)
         (_native.sync_offer, offer, [(2, part[:0]), (6, 8)]),
         (_native.sync_step, step, [(2, short), (4, rows[1:]), (11, rows[1:]), (13, live[1:])]),
         (_native.sync_step, step, [(at, each) for at in (10, 12) for each in ranges]),
-        (_native.sync_add, [variant, 1, live[:50], live], [(2, live[:49]), (3, live[1:])]),
+        (_native.sync_add, [variant, 1, live[:50], live, 0], [(2, live[:49]), (3, live[1:])]),
     ]:
         for at, wrong in changes:
             with pytest.raises(ValueError, match=r"\w"):

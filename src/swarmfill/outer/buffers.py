@@ -114,6 +114,8 @@ def advance(
     senders: Mapping[str, tuple[Claim, float]],
 ) -> None:
     """Adds the workers' mean move to the group's values, unless an outlier has spoiled it."""
+    if window.start == window.stop:  # It begins where the next does, whose outliers must stay.
+        return
     moves = {name: c.buffers for name, (c, _) in senders.items() if c.buffers or not c.idle}
     heard = {name: weight for name, (claim, weight) in senders.items() if not claim.muted}
     values = np.frombuffer(notes[NOTE]["values"], np.float32)

@@ -46,8 +46,12 @@ class Header(NamedTuple):
     """How many batches it needs to hold. See `Schedule.lead`."""
     lagging: tuple[str, ...] = ()
     """See `Hand`."""
-    stopped_at: int | None = None
-    """The inner step after which its trainer has taken no batch, because of a handover."""
+    draining: bool = False
+    """Its trainer takes no further batch, because of a handover."""
+    trained_to: int = 0
+    """The last step of the schedule at which its trainer had a batch."""
+    idle_steps: int = 0
+    """See `OuterState.idle_steps`."""
     wanted_syncs: int = 0
     """How many syncs it wants in the step after the next, if offers are given early."""
 

@@ -101,7 +101,9 @@ class HeldState:
     @property
     def trainer_step(self) -> int:
         """The inner step at which the last sync was due."""
-        return self._schedule.step_after(self.outer.syncs) + self.outer.shift
+        outer = self.outer
+        commits = self._schedule.step_after(outer.syncs) + outer.shift
+        return outer.stopped_at or commits - outer.idle_steps
 
     def touches(self, update: Update) -> list[str | None]:
         return [self._part_of(name) for name in self.outer.touches(update)]

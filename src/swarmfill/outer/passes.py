@@ -74,8 +74,8 @@ class Passes(NamedTuple):
             return _native.sync_step(*head, *settings)
         return _native.sync_step(*head, *settings, own.rows.data, _edges(own.still), own.shift.data)
 
-    def add(self, live: NDArray[np.uint16], shift: NDArray[np.float32]) -> None:
-        _native.sync_add(*self._for(shift), live.data, shift.data)
+    def add(self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int) -> None:
+        _native.sync_add(*self._for(shift), live.data, shift.data, turn)
 
     def _for(self, values: Values) -> tuple[str, int]:
         return self.variant, self.threads or blocks.thread_count(values.nbytes)

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import logging
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -65,6 +65,10 @@ class OuterState:
         """The schedule's offset in inner steps. See `Schedule.shift`."""
         self.stopped_at = 0
         """In a handover, the last inner step that anybody trained. The next run begins there."""
+        self.trained_to = 0
+        """The last inner step that anybody has trained, or 0 if that is not known."""
+        self.idle_steps = 0
+        """The commits of drains, which bring syncs about and are no inner steps."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
@@ -115,9 +119,8 @@ class OuterState:
         """
         update, _ = last_word.heard(update)
         outcome = self._decide(update)
-        self.stopped_at = max(
-            (each.stopped_at or 0 for each in outcome.headers.values()), default=0
-        )
+        if outcome.syncs:
+            self._count_steps(outcome.headers.values())
         for at, sync in enumerate(outcome.syncs):
             if sync.counted:
                 total, part = self._total(update, at), self.part(sync.number)
@@ -136,12 +139,15 @@ class OuterState:
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
         rare = {"shift": self.shift, "stopped_at": self.stopped_at}
+        rare |= {"trained_to": self.trained_to, "idle_steps": self.idle_steps}
         return own | {name: value for name, value in rare.items() if value} | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
         self.syncs, self.shift = state_dict["syncs"], state_dict.get("shift", 0)
         self.stopped_at = state_dict.get("stopped_at", 0)
+        self.trained_to = state_dict.get("trained_to", 0)
+        self.idle_steps = state_dict.get("idle_steps", 0)
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
         self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}
@@ -151,6 +157,11 @@ class OuterState:
             self.padding = [[] for _ in self.names]
             for part, start, stop in state_dict["padding"]:
                 self.padding[part].append(slice(start, stop))
+
+    def _count_steps(self, headers: Collection[Header]) -> None:
+        self.trained_to = max(self.trained_to, *(each.trained_to for each in headers))
+        self.idle_steps = max(self.idle_steps, *(each.idle_steps for each in headers))
+        self.stopped_at = self.trained_to if any(each.draining for each in headers) else 0
 
     def _due(self, headers: Mapping[str, Header]) -> int:
         """How many of the step's syncs some trainer has reached."""

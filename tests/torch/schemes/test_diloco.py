@@ -222,3 +222,37 @@ def buffers_that_the_thread_reads(config):
 
 def test_the_thread_that_syncs_reads_no_buffer_from_a_gpu(lab):
     assert lab.run(1, buffers_that_the_thread_reads, lab.config("a")) == [(True, [2.0] * 8)]
+
+
+def test_after_a_restore_with_other_inner_steps_rounds_end_on_their_multiples(configs, tmp_path):
+    first, second = Trainer(0), Trainer(0, inner_steps=20)
+    with first.replica.found(configs[0]) as worker:
+        first.run(worker, 30)
+        path = worker.save(tmp_path / "saved")
+    step = swarmfill.restore(second.replica.state, path)
+    with second.replica.found(configs[0], step=step) as worker:
+        assert [each.step for each in second.run(worker, 80) if each.contributors] == [40, 60, 80]
+    assert second.model[0].tolist() == [80, 0, 0]
+
+
+def test_with_a_sampler_a_slow_workers_samples_count_as_much_as_any(configs, monkeypatch):
+    models = [torch.nn.ParameterList([torch.zeros(24)]) for _ in "ab"]
+    replicas = [
+        DiLoCo(
+            *(model, torch.optim.SGD(model.parameters(), 1.0)),
+            inner_steps=10,
+            outer=lambda each: optim.SGD(each, 1.0),
+            sampler=swarmfill.Sampler(24, inner_steps=10),
+        )
+        for model in models
+    ]
+
+    def loop(index, worker):
+        stop_short(monkeypatch, worker, steps_left=8 * index)
+        for sample in worker.batches(range(24)):
+            (-models[index][0][sample].sum()).backward()
+            if worker.commit().step == 10:
+                break
+
+    together(configs, replicas, loop)
+    assert sorted(models[0][0].tolist()) == [0] * 12 + [0.5] * 12

@@ -7,6 +7,7 @@ import torch
 
 from swarmfill import Sampler
 from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch.schemes.streaming.offers import Work
 from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import together
@@ -84,3 +85,13 @@ def test_a_verdict_that_lands_during_a_merge_drops_no_batch_of_the_next_lease(co
     assert raced.is_set()
     moved = replicas[0].synced()["0"]
     assert moved.min() > 0.45 and moved.max() == pytest.approx(0.75, abs=0.3)
+
+
+def test_a_step_that_spans_many_syncs_stages_the_parts_that_have_waited_longest(configs):
+    replica = StreamingDiLoCo(*tally(1), inner_steps=60)
+    with replica.found(configs[0]):
+        thread, work = replica._sync_thread, [Work(1)] * 16 + [Work(2)] * 44
+        with thread._changed, pytest.MonkeyPatch.context() as patch:
+            patch.setattr(thread._pace, "syncs_ahead", lambda *_: 30)
+            patch.setattr(thread, "share", (0, 2))
+            assert thread.wanted(0, 0, work) == [0, 1, *range(16, 30)]

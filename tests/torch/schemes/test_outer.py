@@ -51,13 +51,15 @@ def test_a_small_group_gets_a_small_momentum_unless_the_program_names_one(config
     assert momentum_of(replica, model, configs[0]) == pytest.approx(0.9, abs=0.02)
 
 
-@pytest.mark.parametrize(("now", "wanted"), [(None, 0.8), (0.6, 0.6)])
-def test_a_restore_keeps_the_saved_momentum_unless_the_program_names_another(
-    configs, tmp_path, now, wanted
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+@pytest.mark.parametrize(("now", "wanted"), [(None, 0.5), (0.6, 0.6), (0.8, 0.8)])
+def test_a_restore_takes_the_programs_momentum_or_else_the_default(
+    configs, tmp_path, scheme, now, wanted
 ):
-    with build(StreamingDiLoCo, outer_momentum=0.8)[0].found(configs[0]) as worker:
+    with build(scheme, **named(scheme, 0.8))[0].found(configs[0]) as worker:
         path = worker.save(tmp_path / "saved")
-    (restored, _), (joiner, model) = (build(StreamingDiLoCo, outer_momentum=now) for _ in "ab")
+    options = named(scheme, now) if now else {}
+    (restored, _), (joiner, model) = (build(scheme, **options) for _ in "ab")
     swarmfill.restore(restored.state, path)
     send(restored.state, joiner.state)
     assert momentum_of(joiner, model, configs[0]) == pytest.approx(wanted, abs=0.02)

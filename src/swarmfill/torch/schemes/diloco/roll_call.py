@@ -46,6 +46,11 @@ class Answer(NamedTuple):
     claim: Claim = Claim()
 
 
+def length(steps: int, inner_steps: int) -> int:
+    """Of the round after so many steps. It ends on a multiple, also after a restore."""
+    return inner_steps - steps % inner_steps
+
+
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:
     working = {name: each for name, each in answers.items() if not (each.hung or each.resting)}
     return {name: each for name, each in working.items() if each.leads} or working

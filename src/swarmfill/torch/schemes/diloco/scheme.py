@@ -25,12 +25,13 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.outer import buffers, momentum
 from swarmfill.outer.notes import notes_of
 from swarmfill.outer.screening import Memory, Offered, Screening, announce, ceiling, judge
+from swarmfill.outer.weighing import weight_of_offer
 from swarmfill.torch import optim
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
-from swarmfill.torch.schemes.diloco.roll_call import Answer, closes
+from swarmfill.torch.schemes.diloco.roll_call import Answer, closes, length
 from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, Round
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
 from swarmfill.torch.schemes.local.inner import Inner
@@ -131,7 +132,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """The inner step of the masters that the model was last given."""
         self._missed: list[torch.Tensor] = []
         """With no sampler, the masters from which a trainer began whose round ended without it."""
-        self._done = self._moves = self._group_step = 0
+        self._done = self._used = self._moves = self._group_step = 0
+        self._length = inner_steps
         self._mark = 0.0
         """The largest offer that was held back from any of this round's batches."""
         self._weight = self._losses = self._losses_weight = 0.0
@@ -184,7 +186,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         mark = quarantine.held_size(self._borrower.in_hand)
         if used := self._step_inner(core, loss, self._idle):
             self._moves, self._mark = self._moves + moves, max(self._mark, mark)
-            self._weight += weight
+            self._weight, self._used = self._weight + weight, self._used + 1
             if loss is not None and math.isfinite(loss):
                 self._losses += weight * loss
                 self._losses_weight += weight
@@ -197,9 +199,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._sync_thread.await_repair()
         return self._finish_step(self._sync_thread, used=False, resting=not self._borrower.step())
 
-    def _drain_step(self, thread: PlainSyncThread, stopped_at: int) -> tuple[Commit, bool]:
+    def _drain_step(self, thread: PlainSyncThread) -> tuple[Commit, bool]:
         """Ends the round at once. After that round, every trainer knows of the handover."""
-        is_in_time, self._done = not thread.over, self._inner_steps - 1
+        is_in_time, self._done = not thread.over, self._length - 1
         return self._finish_step(thread, used=False), is_in_time
 
     def apply(self, update: Update) -> None:
@@ -274,7 +276,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self, update: Update, answers: Mapping[str, Answer], screening: Screening
     ) -> None:
         tally = self._tally
-        self._tally = _Tally(tally.rounds + 1, tally.steps + self._inner_steps)
+        self._tally = _Tally(tally.rounds + 1, tally.steps + length(tally.steps, self._inner_steps))
         excused = {
             name for name in update.declared if name in answers and not answers[name].spoiled
         }
@@ -346,8 +348,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """Runs after a restore. In an earlier release's checkpoint, every step is a round."""
-        if self._names_outer:
-            self.state.notes[_SIZED] = False
+        if self._names_outer or _SIZED in self.state.notes:
+            self.state.notes[_SIZED] = not self._names_outer
         if "tally" not in self.state.notes:
             first_round, first_step = self.state.notes.pop("restored_at", (0, 0))
             steps = first_step + (step - first_round) * int(settings["inner_steps"])
@@ -398,7 +400,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._inner.zero_grad()
         self.state.keep_seeded()
         self._done, self._held = self._done + 1, None
-        left = 0 if self._borrower.full else self._inner_steps - self._done
+        left = 0 if self._borrower.full else self._length - self._done
         if end := thread.reach(left, resting, self._offer):
             reloaded = self._next_round(thread)
             return Commit(self._step, used and end.used, end.contributors, reloaded)
@@ -415,14 +417,15 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self.team.gather()
         with self._lock:
             vector.fill(list(self._params.values()), loss)
-            for master, view in zip(vector.params, vector.views, strict=True):
-                torch.sub(master, view, out=view)
+            for at, param in enumerate(self._params.values()):
+                view = vector.views[at]
+                torch.sub(_as_given(vector.params[at], param), view, out=view)
             if not vector.finite():
                 return Offer(None, self._weight, True, report)
             offered = Offered(_norm(vector.values), self._moves)
             vector.counts[:] = self._averaged.offer()
             moved = float(np.abs(vector.counts).max(initial=0))
-        weight = self._weight / max(self._moves / self._inner_steps, 1)  # A round's at most.
+        weight = weight_of_offer(self._weight, self._used, self._inner_steps, bool(self.sampler))
         return Offer(vector.whole(), weight, False, report, offered, self._mark, moved)
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
@@ -440,9 +443,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, thread.share, round.finished
             self._done, self._mark, self._failed = 0, 0.0, False
+            self._length = length(round.steps, self._inner_steps)
             self._losses = self._losses_weight = 0.0
             if not kept:
-                self._moves, self._weight = 0, 0.0
+                self._used, self._moves, self._weight = 0, 0, 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
             self._wind(self._step)
@@ -469,7 +473,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         with self._lock:
             for at, param in enumerate(self._params.values()):
                 master, live = self._vector.params[at].detach(), param.detach()
-                live.copy_(master + (live.cpu() - began_from[at]) if keeps else master)
+                if keeps:
+                    master = _as_given(master, live) + (
+                        live.cpu() - _as_given(began_from[at], live)
+                    )
+                live.copy_(master)
             self._missed = []
             self._held = self._began_at = self._step = self._tally.steps
         if self.team:
@@ -480,6 +488,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._inner.reset()
         self._inner.keep_scale()
         return keeps
+
+
+def _as_given(master: torch.Tensor, param: torch.Tensor) -> torch.Tensor:
+    """As the model got it. What the model could not hold is no move of the worker's."""
+    return master.to(param.dtype).float()
 
 
 def _norm(values: torch.Tensor) -> float:

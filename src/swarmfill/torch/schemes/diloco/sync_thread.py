@@ -16,7 +16,7 @@ from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
 from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable
+from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, length
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.worker import api
 
@@ -78,7 +78,8 @@ class PlainSyncThread(SyncThread):
         self._inner_steps, self._standing = inner_steps, standing
         self._timetable = Timetable(inner_steps, now := time.monotonic(), founding=core.ranked)
         self._timetable.stepped(now, timed=False)
-        self._round, self._left = standing(), inner_steps
+        self._round = standing()
+        self._left = self._length
         self._offer = Offer()
         self._end: End | None = End()
         """None until the trainer's round is over."""
@@ -86,6 +87,10 @@ class PlainSyncThread(SyncThread):
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
         self._renew = False
+
+    @property
+    def _length(self) -> int:
+        return length(self._round.steps, self._inner_steps)
 
     # The training thread.
 
@@ -192,7 +197,7 @@ class PlainSyncThread(SyncThread):
             reloaded=earlier.reloaded or end.reloaded, renew=earlier.renew or end.renew
         )
         self._forget()
-        self._left = self._inner_steps
+        self._left = self._length
         self._resting = self._stopped = self._sent = False
 
     def _forget(self) -> None:
@@ -219,7 +224,7 @@ class PlainSyncThread(SyncThread):
 
     def _in_hand(self) -> Span | None:
         lease = self._round.lease if self._end is None else None
-        return lease.batch(lease.first + self._inner_steps - self._left) if lease else None
+        return lease.batch(lease.first + self._length - self._left) if lease else None
 
     def _commit(self) -> None:
         with self._changed:

@@ -116,8 +116,9 @@ class Averaged:
     def offer(self, window: slice = ALL, sync: int = 0) -> Values:
         """How far this worker has moved these values."""
         self._offered[sync] = live = self._read(window)
+        base = self._rounded(window, self._base[window])
         with np.errstate(invalid="ignore", over="ignore"):
-            moves: Values = np.nan_to_num(live - self._base[window], nan=0, posinf=0, neginf=0)
+            moves: Values = np.nan_to_num(live - base, nan=0, posinf=0, neginf=0)
         return moves.clip(-buffers.LARGEST, buffers.LARGEST)
 
     def merge(self, window: slice, sync: int) -> None:
@@ -126,13 +127,13 @@ class Averaged:
         self._offered = {later: each for later, each in self._offered.items() if later > sync}
         if group is None or window.start == window.stop:
             return
-        before, after = self._base[window], group[window]
+        before, after = (self._rounded(window, each[window]) for each in (self._base, group))
         if offered is None:
             values = np.where(after == before, np.float32("nan"), after)
         else:
             values = buffers.merged(self._read(window), offered, before, after)
         self._write(window.start, values.tobytes())
-        self._base[window] = after
+        self._base[window] = group[window]
 
     def hand_out(self) -> None:
         """Gives every rank the group's values, for `synced`."""
@@ -154,8 +155,17 @@ class Averaged:
     def _read(self, window: slice) -> Values:
         values = np.full(len(range(self.size)[window]), np.nan, np.float32)
         for _, buffer, own, flat in self._pieces(window):
-            values[flat] = buffer.detach().reshape(-1)[own].float().cpu().numpy()
+            # After `numpy()` on a view of it, the buffer could never be resized.
+            torch.from_numpy(values)[flat] = buffer.detach().reshape(-1)[own].cpu()
         return values
+
+    def _rounded(self, window: slice, values: Values) -> Values:
+        """The group's values as the model can hold them. The rest is no move of the worker's."""
+        rounded = values.copy()
+        for _, buffer, _, flat in self._pieces(window):
+            piece = torch.from_numpy(rounded)[flat]
+            piece.copy_(piece.to(buffer.dtype))
+        return rounded
 
     def _write_own(self, start: int, content: bytes) -> None:
         values = np.frombuffer(content, np.float32)

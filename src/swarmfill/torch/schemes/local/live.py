@@ -12,6 +12,7 @@ import torch
 from swarmfill.outer.passes import Passes
 from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
+from swarmfill.torch.schemes.dither import MORE_BITS, dithered
 from swarmfill.torch.state.sharding import first_value, local, speaks_for
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
@@ -56,11 +57,21 @@ class Live:
         self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
+        self._turns = [0] * parts
 
     def dtype_of(self, part: int) -> torch.dtype:
         """The dtype of a copy that holds the part exactly, and that an offer can be made from."""
         narrow = all(self._params[at].dtype is torch.bfloat16 for at in self._places(part))
         return torch.bfloat16 if narrow else torch.float32
+
+    def narrow(self, part: int) -> list[tuple[slice, torch.dtype]]:
+        """The part's ranges that the model holds in 16 bits, on whichever rank."""
+        start, starts, params = self._edges[part], self._starts, self._params
+        return [
+            (slice(max(starts[at] - start, 0), starts[at + 1] - start), params[at].dtype)
+            for at in self._places(part)
+            if params[at].dtype in MORE_BITS
+        ]
 
     def read(self, part: int, out: torch.Tensor) -> None:
         for _, param, own, flat in self._pieces(part) if self._reads else ():
@@ -110,10 +121,11 @@ class Live:
         return [local(param).data_ptr() for param in self._params]
 
     def add(self, part: int, values: torch.Tensor) -> None:
+        self._turns[part] += 1
         for param, rows, own, flat in self._pieces(part):
             for each in (rows, *self._copies(param)):
                 with _flat(each) as weights:
-                    _add(weights[own], values[flat].to(weights.device))
+                    _add(weights[own], values[flat].to(weights.device), self._turns[part])
 
     def spans(self, mask: int) -> list[tuple[int, int]]:
         """The ranges of values that the parts in a mask cover, with neighbors joined."""
@@ -137,13 +149,17 @@ class Live:
                 yield self._params[at], rows, own, flat
 
 
-def _add(weights: torch.Tensor, shift: torch.Tensor) -> None:
-    """Adds in place. On a CPU, PyTorch adds float32 to bfloat16 very slowly, so native code
-    does.
+def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int) -> None:
+    """Adds in place. An offer's rounding error is often under half a level of 16 bits, and would be
+    lost without a dither. On a CPU, PyTorch adds to bfloat16 very slowly, so native code does.
     """
     if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
-        Passes().add(array_of(weights), array_of(shift))
+        Passes().add(array_of(weights), array_of(shift), turn)
         torch.autograd.graph.increment_version(weights)
+    elif weights.dtype in MORE_BITS:
+        # A GPU's NaN has all bits set, and the dither would carry it over to zero.
+        exact = weights.float().add_(shift).nan_to_num_(torch.nan, torch.inf, -torch.inf)
+        weights.copy_(dithered(exact, turn, weights.dtype))
     else:
         weights.add_(shift)
 

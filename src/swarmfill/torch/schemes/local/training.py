@@ -219,18 +219,18 @@ class LocalTraining(Scheme, Generic[S]):
 
     def drain(self, core: api.Worker) -> Commit | None:
         """Sits out until the handover ends, since its last record needs this worker's root too."""
-        last, has_said, stopped_at = None, False, self._step
+        last, has_said = None, False
         while core._handover:
             assert self._sync_thread
             self._sync_thread.await_repair()
-            last, is_drained = self._drain_step(self._sync_thread, stopped_at)
+            last, is_drained = self._drain_step(self._sync_thread)
             if is_drained and not has_said:
                 has_said = True
                 core._say_drained()
         return last
 
     @abstractmethod
-    def _drain_step(self, thread: S, stopped_at: int) -> tuple[Commit, bool]:
+    def _drain_step(self, thread: S) -> tuple[Commit, bool]:
         """A step with no batch, and whether the group now has all that anybody has trained."""
 
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
@@ -251,7 +251,7 @@ class LocalTraining(Scheme, Generic[S]):
         )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
         began = time.monotonic()
-        used = inner.step(self._step, core.name, idle, backs_off, muted)
+        used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
         core._engine.meter.optimized(time.monotonic() - began)
         if not used:
             self.put_back(core, faulty=not overflows)

@@ -13,6 +13,7 @@ from swarmfill.outer.header import Entry
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, History, Offered
+from swarmfill.outer.weighing import weight_of_offer
 from swarmfill.torch.schemes.streaming.synced import Copy, Offer, Synced
 
 
@@ -114,8 +115,4 @@ class Offers:
         return claim._replace(buffers=largest, muted=muted, clipped_to=staged.clipped_to)
 
     def _weight(self, work: Work) -> float:
-        """An offer grows with its steps already, so by their sum a slow worker's samples would
-        count for less than a fast one's. With a sampler, each counts the same. Without one, work
-        that has missed a sync weighs no more than a round's, since it is also older."""
-        to_a_round = self._schedule.inner_steps / work.steps
-        return work.weight * (to_a_round if self._dealt else min(to_a_round, 1))
+        return weight_of_offer(work.weight, work.steps, self._schedule.inner_steps, self._dealt)

@@ -12,7 +12,6 @@ steps since the offer and the offer's rounding error, so error feedback needs no
 
 from __future__ import annotations
 
-import functools
 import math
 from collections.abc import Iterator
 
@@ -21,11 +20,9 @@ import torch
 from swarmfill.errors import ConfigError
 from swarmfill.outer.passes import BLOCK_VALUES, blocks_in
 from swarmfill.torch.schemes import padding
+from swarmfill.torch.schemes.dither import dithered
 from swarmfill.torch.schemes.quantizer import Quantizer, pieces, scales
 
-_LOW = (1 << 16) - 1
-"""The bits that float32 has and bfloat16 lacks. The strides spread evenly over their range."""
-_TURN_STRIDE, _PLACE_STRIDE = 40503, 27145
 _LARGEST_SCALE = 1e18
 """No run of offers below this can overflow the synced weights."""
 _SMALLEST_MOMENTUM = 1e-30
@@ -83,7 +80,7 @@ class Rule:
         work = momentum.to(torch.float32, copy=True).mul_(self.momentum).add_(mean)
         momentum.copy_(torch.nn.functional.hardshrink(work, _SMALLEST_MOMENTUM))
         exact = work.mul_(self.momentum).add_(mean).mul_(-self.rate).add_(synced)
-        synced.copy_(_dithered(exact, turn) if synced.dtype is torch.bfloat16 else exact)
+        synced.copy_(dithered(exact, turn) if synced.dtype is torch.bfloat16 else exact)
 
 
 def shift(synced: torch.Tensor, base: torch.Tensor) -> torch.Tensor:
@@ -91,21 +88,6 @@ def shift(synced: torch.Tensor, base: torch.Tensor) -> torch.Tensor:
     for values, _ in _pieces(base):
         torch.sub(synced[values], base[values], out=base[values])
     return base
-
-
-def _dithered(values: torch.Tensor, turn: int) -> torch.Tensor:
-    """Rounds float32 values to bfloat16 ones in place, up or down so that the mean is right.
-
-    Rounding to the nearest would lose every step below about 0.3% of its weight.
-    """
-    dither = _dither(len(values), values.device).add(turn * _TURN_STRIDE & _LOW).bitwise_and_(_LOW)
-    values.view(torch.int32).add_(dither).bitwise_and_(~_LOW)
-    return values
-
-
-@functools.lru_cache(4)
-def _dither(count: int, device: torch.device) -> torch.Tensor:
-    return torch.arange(count, device=device).mul_(_PLACE_STRIDE).bitwise_and_(_LOW).int()
 
 
 def _pieces(values: torch.Tensor) -> Iterator[tuple[slice, slice]]:

@@ -28,6 +28,7 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
+from swarmfill.state import restoring
 from swarmfill.torch.member import GaveUp, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
@@ -125,6 +126,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
         self._synced.outer = dict(self._named)
+        if precision is torch.float32:
+            self._synced.narrow = list(map(self._live.narrow, range(schedule.parts)))
         rows = padding.laid_out(padding.padding_in(weights.source), params)
         self._padding = [padding.within(rows, *each) for each in self._live.ranges]
         self._synced.padding = self._padding
@@ -168,7 +171,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._headers: Mapping[str, Header] = {}
         self._drained_at = math.inf
         """Since when every worker that was heard has had nothing left to send."""
-        self._syncs = self._commits = 0
+        self._syncs = self._commits = self._trained_to = 0
+        self._idle_steps = 0
+        """How many of the commits in `_step` were a drain's, which the program does not count."""
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
         self._copied: set[int] = set()
@@ -216,12 +221,17 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """Runs after a restore. Earlier releases kept the outer settings only in `settings`."""
         saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
-        self._synced.outer |= saved | self._named
-        before = Schedule(
-            int(settings["inner_steps"]), int(settings["parts"]), 0, self._synced.shift
-        )
-        inner_step = self._synced.stopped_at or before.step_after(self._synced.syncs)
-        self._synced.shift += inner_step - self._group_steps()
+        synced = self._synced
+        for name in (saved.keys() & synced.outer.keys()) - self._named.keys():
+            restoring.log_replaced(name, saved.pop(name), "the default")
+            del synced.outer[name]
+        synced.outer |= saved | self._named
+        shift = synced.shift - synced.idle_steps
+        before = Schedule(int(settings["inner_steps"]), int(settings["parts"]), 0, shift)
+        synced_to = before.step_after(synced.syncs)  # The syncs go on after the data's end.
+        inner_step = synced.stopped_at or min(synced_to, synced.trained_to or synced_to)
+        synced.shift += inner_step - self._schedule.step_after(synced.syncs)
+        synced.trained_to, synced.idle_steps, synced.stopped_at = inner_step, 0, 0
         self._take_shift()
         levels = (1 << int(settings["bits"])) - 1, (1 << self._synced.bits) - 1
         self._synced.memory = self._synced.memory.scaled(levels[0] / levels[1])
@@ -312,6 +322,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             step = Work(1, weight, int(not idle), quarantine.held_size(batch))
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(step)
+        self._trained_to = self.step_of(core) + 1
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
         return self._finish_step(thread, header, used)
 
@@ -322,13 +333,18 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._sync_thread.await_lease()
             news = self._merge(self._sync_thread)
             self._resume(self._sync_thread)
-            return Commit(self._step, False, (), news.reloaded)
+            return Commit(self.step_of(core), False, (), news.reloaded)
         return self._finish_step(self._sync_thread, Header(), False, not self._borrower.step())
 
-    def _drain_step(self, thread: StreamingSyncThread, stopped_at: int) -> tuple[Commit, bool]:
-        commit = self._finish_step(thread, Header(stopped_at=stopped_at), False, resting=True)
-        working, now = [each for each in self._headers.values() if not each.hung], time.monotonic()
-        if not working or any(each.stopped_at is None or each.pending for each in working):
+    def step_of(self, core: api.Worker) -> int:
+        return self._step - self._idle_steps
+
+    def _drain_step(self, thread: StreamingSyncThread) -> tuple[Commit, bool]:
+        """A busy trainer's unsent work is waited for, unless a sampler will deal it again."""
+        commit = self._finish_step(thread, Header(draining=True), False, resting=True)
+        headers, now = self._headers.values(), time.monotonic()
+        working = [each for each in headers if not each.hung or (each.pending and not self.sampler)]
+        if not working or any(each.pending or not each.draining for each in working):
             self._drained_at = math.inf
             return commit, False
         self._drained_at = min(self._drained_at, now)
@@ -363,7 +379,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _begin(self, thread: StreamingSyncThread) -> None:
         """A joiner does not wait for its lease here, but when it first finds no batch."""
-        self._step = 0
+        self._step = self._trained_to = self._idle_steps = 0
         if self._core.report is None:
             thread.await_lease()
         self._merge(thread)
@@ -385,8 +401,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if (ends_round and not resting) or header.spoiled:
             self._mend(thread, not header.spoiled)
         self.state.keep_seeded()
-        before = self._merge(thread)
+        before = self._merge(thread, header.draining)
         pending, report = any(work.steps for work in self._work), self._borrower.report()
+        header = header._replace(trained_to=self._trained_to, idle_steps=self._idle_steps)
         thread.tell(header._replace(pending=pending, report=report), resting)
         if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
             self._stage(thread)
@@ -394,12 +411,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         thread.await_lease()
         self._waited_s += 0.0 if resting else waited_s
         thread.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
-        after = self._merge(thread)
+        after = self._merge(thread, header.draining)
         self._resume(thread)
         last = after.last or before.last
         contributors = last.contributors if last else ()
         reloaded = before.reloaded or after.reloaded  # A reload can also end inside `save`.
-        return Commit(self._step, used and not reloaded, contributors, reloaded)
+        return Commit(self.step_of(self._core), used and not reloaded, contributors, reloaded)
 
     def _mend(self, thread: StreamingSyncThread, finite: bool) -> None:
         """Starts again from the group's weights if the local training is no longer finite.
@@ -427,7 +444,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _stage(self, thread: StreamingSyncThread) -> None:
         while self._copied:  # Damage that the model was given would spoil its offer for any part.
             self._synced.check(self._copied.pop())
-        for sync in thread.wanted(self._step, self._syncs):
+        for sync in thread.wanted(self._step, self._syncs, self._work):
             part = self._schedule.part(sync)
             if (work := self._work[part]).steps:
                 copy = self._synced.new_copy(part, self._live.dtype_of(part))
@@ -437,11 +454,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 if thread.stage(sync, Staged(copy, work, self._borrower.reached, moves)):
                     self._work[part] = Work()
 
-    def _merge(self, thread: StreamingSyncThread) -> News:
+    def _merge(self, thread: StreamingSyncThread, draining: bool = False) -> News:
         news = thread.collect()
         schedule = self._schedule
         if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
-            self._step = 0  # The group has gone back, as to the state of a recovery.
+            # The group has gone back, as to the state of a recovery.
+            self._step = self._trained_to = self._idle_steps = 0
         if self._outdated:
             self._take_load()
         else:
@@ -467,7 +485,16 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._syncs, self._share = news.syncs, thread.share
         self._finished |= news.finished
         self._step = max(self._step, self._schedule.step_after(news.syncs))
+        self._count_idle_steps(draining)
         return news
+
+    def _count_idle_steps(self, draining: bool) -> None:
+        """In a drain, the program's step stays at the last that anybody trained."""
+        synced = self._synced
+        if draining or (synced.stopped_at and not self._trained_to):
+            self._idle_steps = self._step - max(self._trained_to, synced.trained_to)
+        elif not synced.stopped_at and synced.idle_steps > self._idle_steps:
+            self._idle_steps = min(synced.idle_steps, self._step - self._trained_to)
 
     def _start_again(self, thread: StreamingSyncThread) -> None:
         thread.cancel(self._borrower.report())
@@ -493,7 +520,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._restart()  # The batches of its unsent steps have been handed out again.
 
     def _resume(self, thread: StreamingSyncThread) -> None:
-        self._wind(self._step)
+        self._wind(self.step_of(self._core))
         thread.resume(self._step)
 
     def _may_hold_unsent_steps(self) -> bool:
@@ -510,7 +537,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return list(self._synced.tensors.values())
 
     def _group_steps(self) -> int:
-        return self._schedule.step_after(self._synced.syncs)
+        synced = self._synced
+        return synced.stopped_at or self._schedule.step_after(synced.syncs) - synced.idle_steps
 
     def _restart(self) -> None:
         self._averaged.restart()

@@ -11,7 +11,7 @@ import functools
 import math
 import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -140,13 +140,17 @@ class StreamingSyncThread(SyncThread):
         with self._changed:
             self._header, self._resting = header, resting
 
-    def wanted(self, step: int, collected: int) -> list[int]:
-        """The syncs to `stage` at this step, by a trainer that has `collected` so many."""
+    def wanted(self, step: int, collected: int, work: Sequence[Work]) -> list[int]:
+        """The syncs to `stage` at this step, by a trainer that has `collected` so many.
+
+        If its next step will span too many, the parts with the most unsent `work` go first.
+        """
         with self._changed:
             schedule, pace, coming = self._schedule, self._pace, self._news.syncs
             steps_left = schedule.step_after(coming + pace.syncs) - step
             most = max(_MAX_AHEAD, 2 * pace.syncs)
-            ahead = min(pace.syncs_ahead(time.monotonic(), steps_left), most)
+            spanned = pace.syncs_ahead(time.monotonic(), steps_left)
+            ahead = min(spanned, most)
             if self._must_wait(step):  # Its overlap may be shorter than the group's steps.
                 ahead = max(ahead, pace.syncs)
             if self._syncs_after:
@@ -156,7 +160,13 @@ class StreamingSyncThread(SyncThread):
             # Only another worker can bring a sync about before this one has reached it.
             end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
-            return [sync for sync in range(coming, end) if sync not in self._staged]
+            syncs = [sync for sync in range(coming, end) if sync not in self._staged]
+            if spanned <= most or self.share[1] == 1:
+                return syncs
+            later = range(end, min(coming + spanned, collected + schedule.parts))
+            choice = [*syncs, *(sync for sync in later if sync not in self._staged)]
+            choice.sort(key=lambda sync: -work[schedule.part(sync)].steps)
+            return sorted(choice[: max(end - coming - len(self._staged), 0)])
 
     def stage(self, sync: int, staged: Staged) -> bool:
         """Queues a part's copy for its sync. Returns False if the copy comes too late."""

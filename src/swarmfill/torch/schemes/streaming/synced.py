@@ -74,6 +74,9 @@ class Synced(OuterState):
         self.device = parts[0].device
         self._devices = devices.among(parts[:1])
         self._longest = max(lengths)
+        self.narrow: Sequence[Sequence[tuple[slice, torch.dtype]]] = [()] * len(lengths)
+        """By part, the ranges that the model holds less precisely. It gets the weights rounded, so
+        offers and shifts are measured from the rounded ones."""
         self.trainer: str | None = None
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
@@ -94,6 +97,13 @@ class Synced(OuterState):
         copy = shortage.patiently(lambda: memory.zeros(weights.shape, dtype or weights.dtype))
         shortage.patiently(lambda: memory.copy_values(copy, weights))
         return copy
+
+    def _add_rounding(self, part: int, to: torch.Tensor, weights: torch.Tensor, sign: int) -> None:
+        """Adds or subtracts what the model cannot hold of these weights."""
+        for place, dtype in self.narrow[part]:
+            pieces = (torch.split(each[place], _PIECE_VALUES) for each in (to, weights))
+            for target, exact in zip(*pieces, strict=True):
+                target.add_((exact - exact.to(dtype)).to(to.device), alpha=sign)
 
     def _take_spare(self, part: int) -> torch.Tensor:
         """Memory for a copy of the part's live weights, or for their shift."""
@@ -123,7 +133,12 @@ class Synced(OuterState):
     def new_copy(self, part: int, dtype: torch.dtype) -> Copy:
         """Where to copy the part's live weights, which `dtype` holds exactly."""
         spare = self._take_spare(part)
-        return Copy(spare.view(dtype if self.arrays else spare.dtype)[: len(spare)], spare)
+        return Copy(
+            spare.view(dtype if self.arrays and not self.narrow[part] else spare.dtype)[
+                : len(spare)
+            ],
+            spare,
+        )
 
     def check(self, part: int) -> bool:
         """Whether what has been read of the part so far was sound. If not, a repair follows."""
@@ -151,6 +166,8 @@ class Synced(OuterState):
             pieces = (torch.split(each, _PIECE_VALUES) for each in (moved, before))
             for new, old in zip(*pieces, strict=True):
                 new.sub_(old)
+            self._add_rounding(part, moved, before, 1)
+            self._add_rounding(part, moved, self.weights(part), -1)
             return moved
 
     def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
@@ -181,6 +198,7 @@ class Synced(OuterState):
     def _offer(self, sync: int, copy: torch.Tensor) -> Offer | None:
         part = self.part(sync)
         weights, padding = self.weights(part), self.padding[part]
+        self._add_rounding(part, copy, weights, 1)
         still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
         hashes = None
         if self.arrays:
@@ -215,6 +233,7 @@ class Synced(OuterState):
         if keeps and self.trainer and not counted and part not in self.missed:
             self.missed[part] = self._on_host(part)
         shift = offer.base if offer else None
+        before = self._on_host(part) if offer and self.narrow[part] else None
         if not self.arrays:
             sound = self._step_on_device(part, step, offer)
         elif offer:
@@ -223,6 +242,10 @@ class Synced(OuterState):
             sound = self._step_array(part, step, own)
         else:
             sound = self._step_array(part, step, None)
+        if before is not None and shift is not None:
+            self._add_rounding(part, shift, before, 1)
+            self._add_rounding(part, shift, self.weights(part), -1)
+            devices.finish(self._devices)
         if offer and sound:
             offer.shift = shift
 

@@ -1,0 +1,93 @@
+"""The commits by which a streaming run only sends its last round are no steps of its schedule."""
+
+import threading
+
+import pytest
+import torch
+
+import swarmfill
+from swarmfill.torch import StreamingDiLoCo
+from tests.torch.schemes.streaming import PATIENCE_S
+from tests.torch.support import together
+
+
+class Job:
+    def __init__(self, **options):
+        self.model = torch.nn.Linear(64, 8)
+        optimizer = torch.optim.SGD(self.model.parameters(), 0.01)
+        self.scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, 400)
+        self.replica = StreamingDiLoCo(
+            self.model, optimizer, self.scheduler, inner_steps=8, **options
+        )
+
+    def step(self, worker):
+        self.model(torch.ones(64)).sum().backward()
+        return worker.commit()
+
+    def drain_step(self):
+        """As `commit` does in a handover. True once the run is drained."""
+        return self.replica._drain_step(self.replica._sync_thread)[1]
+
+    def resumes_at(self, config, path):
+        step = swarmfill.restore(self.replica.state, path)
+        with self.replica.found(config, step=step) as worker:
+            assert worker.step == self.scheduler.last_epoch
+            return worker.step
+
+
+def test_a_run_that_gets_more_epochs_goes_on_from_its_last_batch(configs, tmp_path):
+    job = Job(sampler=swarmfill.Sampler(20))
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(20)):
+            job.step(worker)
+        path = worker.save(tmp_path / "saved")
+    assert Job(sampler=swarmfill.Sampler(20, epochs=2)).resumes_at(configs[0], path) == 20
+
+
+def test_a_drain_that_is_called_off_has_added_no_steps(configs, tmp_path):
+    job = Job(overlap=0)
+    with job.replica.found(configs[0]) as worker:
+        for _ in range(10):
+            job.step(worker)
+        for _ in range(30):
+            job.drain_step()
+        assert [job.step(worker).step for _ in range(3)] == [11, 12, 13]
+        assert job.scheduler.last_epoch == 13
+        path = worker.save(tmp_path / "saved")
+    assert Job(parts=4).resumes_at(configs[0], path) == 13
+
+
+def test_nor_has_one_during_which_a_worker_joins(configs, tmp_path):
+    job, joiner = Job(), Job()
+    with job.replica.found(configs[0]) as first:
+        for _ in range(10):
+            job.step(first)
+        for _ in range(30):
+            job.drain_step()
+        with joiner.replica.join(configs[1]) as second:
+            while not joiner.drain_step():
+                pass
+            assert second.step == 10
+            path = second.save(tmp_path / "saved")
+    assert Job().resumes_at(configs[0], path) == 10
+
+
+@pytest.mark.parametrize("has_work", [False, True])
+def test_without_a_sampler_a_drain_waits_for_the_work_of_a_busy_trainer(configs, has_work):
+    jobs, stepped, ended = [Job(), Job()], threading.Event(), threading.Event()
+
+    def loop(index, worker):
+        if index:
+            jobs[1].step(worker) if has_work else None
+            stepped.set()
+            return ended.wait(PATIENCE_S)
+        try:
+            assert stepped.wait(PATIENCE_S)
+            while True:
+                is_drained, headers = jobs[0].drain_step(), jobs[0].replica._headers
+                if headers.keys() == {"w0", "w1"} and headers["w1"].hung and headers["w0"].draining:
+                    return is_drained
+        finally:
+            ended.set()
+
+    assert together(configs, [job.replica for job in jobs], loop)[0] == (not has_work)
