@@ -429,13 +429,13 @@ def test_diloco_counts_on_through_a_change_of_its_rounds(configs):
     step = swarmfill.restore(run.state, DATA / "rounds-2.safetensors", prefer={"outer": "program"})
     with run.training.found(configs[0], step=step) as worker:
         assert worker.step == 8
-        for _ in range(3):
+        for _ in range(4):  # The rounds end at 9 and 12.
             run.model(SAMPLES).backward()
             worker.commit()
-        assert (worker.step, run.training._tally.rounds, run["lr"]) == (11, 5, 0.01 / 2**11)
+        assert (worker.step, run.training._tally.rounds, run["lr"]) == (12, 6, 0.01 / 2**12)
         assert values_of(run.state.capture().describe())["outer"]["param_groups"][0]["lr"] == 0.25
         with Run(rounds, inner_steps=3).training.standby(configs[1]) as spare:
-            assert spare._training.step_of(spare.core) == 11
+            assert spare._training.step_of(spare.core) == 12
 
 
 @pytest.mark.parametrize("inner_steps", [None, 2])

@@ -33,6 +33,7 @@ from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes.diloco.roll_call import Answer, closes, length
 from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, Round
+from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
@@ -147,6 +148,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """
         self.state.require_values()  # Before a round's start writes to every parameter.
         self._take_model()
+        if not self._tally.rounds:
+            masters = [each.detach().view(-1) for each in self._vector.params]
+            masks.require_none(masters, self._params, decayed=())
         self._averaged.found()
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)

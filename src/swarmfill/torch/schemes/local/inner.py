@@ -63,6 +63,13 @@ class Inner:
         self.params = {name: each for name, each in weights.replicated.items() if name in moved}
         """The values that they move. Of `twins`, which share their memory, only the first."""
         self._twins = [(self.params[twins[n]], p) for n, p in self.stepped.items() if n in twins]
+        groups = (group for each in self._optimizers for group in each.param_groups)
+        self.decayed = {
+            weights.names[id(p)]
+            for group in groups
+            if group.get("weight_decay")
+            for p in group["params"]
+        }
         states = [list(each.state.values()) for each in self._optimizers]
         if any(torch.is_tensor(leaf) and leaf.is_meta for leaf in pytree.tree_leaves(states)):
             raise ConfigError(

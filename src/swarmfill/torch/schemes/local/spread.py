@@ -25,7 +25,7 @@ _ON_EVERY_RANK = (
 class _SpreadInner:
     def __init__(self, team: Team, inner: Inner) -> None:
         self.params, self.scaler, self.references = inner.params, inner.scaler, inner.references
-        self.stepped, self.twins = inner.stepped, inner.twins
+        self.stepped, self.twins, self.decayed = inner.stepped, inner.twins, inner.decayed
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         team.guard, inner.agree = inner.guarded, team.node.all

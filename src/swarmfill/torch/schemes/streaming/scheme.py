@@ -32,6 +32,7 @@ from swarmfill.state import restoring
 from swarmfill.torch.member import GaveUp, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
+from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import Averaged, Room
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
@@ -198,6 +199,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
+        if not self._synced.syncs:
+            parts = list(map(self._synced.weights, range(self._schedule.parts)))
+            masks.require_none(parts, self._inner.params, self._inner.decayed)
         self._averaged.found()
         self.state.notes[PARTS_NOTE] = self.state.parts.encode() if self.state.parts else None
         self._synced.carry_buffers(self._averaged.size)
