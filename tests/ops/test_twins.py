@@ -1,12 +1,14 @@
 """A standby with a live worker's certificate is told, and that worker stays."""
 
+import asyncio
 import contextlib
+import errno
 
 import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.ops import wire
+from swarmfill.ops import twins, wire
 from tests.ops.runs import run as run
 
 
@@ -19,3 +21,13 @@ def test_a_standby_with_a_certificate_that_is_in_use_raises(run, name):
             stack.enter_context(swarmfill.standby({}, id, run.config(name, a))).wait()
         assert a.commit(np.ones(4)).used
         assert run.ask(b, wire.AskStatus(), wire.Status).donor.holds_state
+
+
+def test_the_watch_outlives_a_shortage_of_descriptors(monkeypatch):
+    def status():
+        raise errors.pop(0)
+
+    errors = [OSError(errno.EMFILE, "Too many open files"), MemoryError(), LookupError()]
+    monkeypatch.setattr(twins, "_LOOK_EVERY_S", 0)
+    with pytest.raises(LookupError):
+        asyncio.run(twins.watch(None, status, []))

@@ -25,7 +25,10 @@ async def watch(
     looks = 0
     while looks < _LOOKS:
         await asyncio.sleep(_LOOK_EVERY_S)
-        address = await _elder_twin(credentials, status(), neighbors)
+        try:
+            address = await _elder_twin(credentials, status(), neighbors)
+        except (OSError, MemoryError):  # A passing shortage must not end the worker.
+            address = None
         looks = looks + 1 if address else 0
     raise CredentialsError(
         f"The certificate of {credentials.name} is already in use at {address}. Two workers "
