@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -26,6 +27,23 @@ def test_the_proven_members_median_counts_and_a_newcomers_wish_does_not():
     for rank, wanted in enumerate((8, 400, 16, 4000, 4000)):
         total.add(Sum.of("mean", rank, Contribute(0, 1.0, bytes(8), next_length=wanted)), keep=True)
     assert selecting.next_length(view, 0b00111, total) == 16
+
+
+@pytest.mark.parametrize(
+    ("requests", "chosen"),
+    [
+        ((None, None, None), None),
+        ((400, None, None), None),
+        ((4, None), None),
+        ((40, 400, None), 40),
+    ],
+)
+def test_the_length_is_fixed_only_while_most_ask_for_one(requests, chosen):
+    view, total = genesis(Member("w0", 1, "w0", "a"), Found(0, "mean", 1, 0)), Sum("mean")
+    view = msgspec.structs.replace(view, length=8, length_is_fixed=True)
+    for rank, wanted in enumerate(requests):
+        total.add(Sum.of("mean", rank, Contribute(0, 1.0, bytes(8), next_length=wanted)), keep=True)
+    assert selecting.next_length(view, 0b111, total) == chosen
 
 
 def test_not_even_a_majority_changes_a_fixed_length():

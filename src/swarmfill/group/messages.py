@@ -203,6 +203,10 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     lab: Text = ""
     """From an undialable member: the first by name of itself and the undialable ones that it has
     dialled."""
+    is_short: bool = False
+    """The sender has lately had no descriptor to spare, so it should not lead."""
+    passed_over: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
+    """From the leader: the stable standbys whose trainers do not take their turns."""
     learners: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
     """Sent downward: the addresses of the group's joiners and standbys."""
     link_times: Annotated[
@@ -403,6 +407,8 @@ class Knocked(Message, frozen=True):
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
     by: str = ""
     """If set, the message says only that this member has reached a newcomer."""
+    accuser: Text = ""
+    """Whose knock has failed."""
 
 
 class Motion(Message, frozen=True):

@@ -4,7 +4,6 @@ import pytest
 
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.lab.simulator.model import Host, Job
-from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
 from tests.lab.simulator.staging import group, run_briskly_until, take_steps, view
@@ -43,14 +42,7 @@ def test_the_founder_may_die_before_two_other_founders_are_found_undialable(reje
     assert view(world).step > step + 3
 
 
-MOSTLY_UNDIALABLE = pytest.mark.xfail(
-    reason="The untried get seats.", raises=Violation, strict=True
-)
-
-
-@pytest.mark.parametrize(
-    "undialable", ["h", "hi", pytest.param("hijklmnop", marks=MOSTLY_UNDIALABLE)]
-)
+@pytest.mark.parametrize("undialable", ["h", "hi", "hijklmnop"])
 def test_the_founder_may_die_while_the_last_founders_are_being_tried(undialable):
     world, size = World(0, Job()), 3 + len(undialable)
     world.network.hosts["w0"] = Host("w0")
@@ -64,3 +56,37 @@ def test_the_founder_may_die_while_the_last_founders_are_being_tried(undialable)
     world.timeline.run(0.7)
     world.kill("w0")
     take_steps(world, 5)
+
+
+def gathering(size, names, stable=""):
+    world = World(0, Job())
+    world.network.hosts["w0"] = Host("w0")
+    world.workers["w0"] = Worker(world, Host("w0"), (), founding_size=size)
+    for name in names:
+        world.join(Host(name), ("w0",))
+    for name in stable:
+        world.join(Host(name, stable=True), ("w0",), standby=True)
+    world.timeline.run(6)
+    assert not view(world).started
+    return world
+
+
+@pytest.mark.parametrize("silent", [False, True])
+@pytest.mark.parametrize(("stable", "dead"), [("", ["w0"]), ("xyz", ["w0", "a", "b"])])
+def test_the_founder_may_die_while_the_run_waits_for_latecomers(stable, dead, silent):
+    world = gathering(4, "ab", stable)
+    assert {*view(world).voters} == ({*stable} or {"w0", "a", "b"})
+    for name in dead:
+        world.kill(name, silent)
+    world.timeline.run(5)
+    for number in range(len(dead) + 1):
+        world.join(Host(f"late{number}"), (*stable,) or ("a",))
+    take_steps(world, 5)
+    assert len(view(world).ranked) == 4 and not world.checker.recoveries
+
+
+def test_a_stable_standby_that_is_promoted_completes_the_founding():
+    world = gathering(3, "a", "xyz")
+    world.workers["y"].promote()
+    take_steps(world, 3)
+    assert {*view(world).ranked} == {"w0", "a", "y"}

@@ -151,3 +151,35 @@ def test_members_that_give_no_gradient_yet_have_their_votes(monkeypatch):
     assert len(view(world).voters) == 5
     world.kill("w0", silent=True)
     take_steps(world, 3)
+
+
+@pytest.mark.parametrize("stable", [False, True])
+def test_one_members_word_that_it_can_dial_nobody_unseats_nobody(stable):
+    world = group([Host(name, stable=stable) for name in ("w0", "w1", "w2")])
+    world.timeline.run(6)
+    knock = world.network.knock
+
+    def fails_for_one(source, address, done, *rest):
+        if source.host.name == "spot":
+            source.lane.later(0.01, done, False)
+        else:
+            knock(source, address, done, *rest)
+
+    world.network.knock = fails_for_one
+    world.fault("spot", "can open no connection")
+    world.join(Host("spot"))
+    world.timeline.run(12)
+    assert {*view(world).voters} == {*view(world).undialable} == {"w0", "w1", "w2"}
+    world.kill("spot", silent=True)
+    goes_on(world)
+
+
+@pytest.mark.parametrize(
+    ("short", "leader"), [("w0", "w1 w2"), ("w0 w1", "w2"), ("w0 w1 w2", "w0")]
+)
+def test_a_leader_that_is_short_of_descriptors_hands_the_lead_to_one_that_is_not(short, leader):
+    world = group("aaa")
+    for name in reversed(short.split()):
+        world.workers[name].sidecar.node.context.is_short = True
+        take_steps(world, 2)
+    assert view(world).proposer in leader.split() and len(view(world).voters) == 3

@@ -19,6 +19,7 @@ from tests.lab.simulator.staging import (
     listen,
     next_step,
     run_briskly_until,
+    stable_standbys,
     take_steps,
     view,
 )
@@ -235,3 +236,16 @@ def test_members_that_become_too_slow_together_are_all_left_out_by_one_new_plan(
     assert {*given} == {*world.workers} - slow
     next_step(world)
     assert contributors(world, view(world).step) == {*world.workers} - slow
+
+
+def test_a_stable_standby_whose_link_is_slow_is_named_and_hands_the_lead_on():
+    world = group("aaa", **STRIPES)
+    stable_standbys(world, "stu")
+    take_steps(world, 12)
+    slow, usual_s = view(world).proposer, statistics.mean(gaps_s(world, -5))
+    slow_down(world, slow, 0.1)
+    world.run_until(lambda: slow in view(world).slow_links, "it is not named", look_s=0.1)
+    take_steps(world, 12)
+    assert view(world).proposer != slow and statistics.mean(gaps_s(world, -5)) < 1.6 * usual_s
+    slow_down(world, slow, 25)
+    world.run_until(lambda: not view(world).slow_links, "it is still named")

@@ -4,8 +4,12 @@ round trips pass meanwhile."""
 from __future__ import annotations
 
 import asyncio
+import errno
+import socket
+import time
 from collections.abc import Callable, Iterable, Mapping
 
+from swarmfill import shortage
 from swarmfill.errors import ConfigError
 from swarmfill.group.events import NEAR_SOURCES
 from swarmfill.group.io import detours
@@ -24,6 +28,7 @@ _GREETING_S, _GREETING_TRIPS = 0.7, 4
 """A first handshake that takes longer may have been lost. The second gets all the time there is."""
 _FIRST_WINDOW_BYTES = 1 << 20
 """For a joiner's first updates."""
+_LOCAL_ERRORS = errno.ENOBUFS, errno.EADDRNOTAVAIL, socket.EAI_AGAIN
 
 Dials = dict[str, "asyncio.Task[Link]"]
 
@@ -49,7 +54,7 @@ def approach(
 
 
 async def knock(name: str, address: str, credentials: Credentials) -> bool | None:
-    """Whether that worker answers there. None if some host does, and the handshake is slow."""
+    """Whether that worker answers there. None if it cannot tell, as when a handshake is slow."""
     slow = False
 
     async def try_at(way: str) -> Link:
@@ -79,9 +84,16 @@ async def knock(name: str, address: str, credentials: Credentials) -> bool | Non
 
     try:
         (await detours.reach(address, [name], try_at)).close()
-    except (OSError, ConfigError):
-        return None if slow else False
+    except (OSError, ConfigError) as error:
+        return None if slow or _is_own_fault(error, credentials) else False
     return True
+
+
+def _is_own_fault(error: Exception, credentials: Credentials) -> bool:
+    """This worker could have dialled nobody, so the failure says nothing of the other."""
+    is_local = isinstance(error, OSError) and error.errno in _LOCAL_ERRORS
+    has_expired = credentials.identity.expires_at_s < time.time()
+    return is_local or has_expired or shortage.is_shortage(error)
 
 
 async def dial(

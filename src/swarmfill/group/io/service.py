@@ -71,6 +71,10 @@ def _trim_heap() -> None:
         trim(0)
 
 
+_SHORT_S = 30.0
+"""A worker near its limit has a descriptor to spare now and then."""
+
+
 class GroupService:
     def __init__(
         self,
@@ -108,6 +112,7 @@ class GroupService:
         self.has_news = asyncio.Event()
         """Set with each notice."""
         self._sounded: list[str] = []
+        self._short_until = 0.0
         self._poll_due = False
         self._turns = Turns()
         """Whatever changes the node goes through it. While it is busy, only the node's view and
@@ -292,7 +297,16 @@ class GroupService:
     def on_failure(self, error: Exception) -> None:
         self._turns.stop(error)
 
+    def _look_for_shortage(self) -> None:
+        """Its open links would go on carrying heartbeats, so nobody else could notice."""
+        try:
+            self._bell[0].dup().close()
+        except OSError:
+            self._short_until = time.monotonic() + _SHORT_S
+        self._node.context.is_short = time.monotonic() < self._short_until
+
     def _tick(self) -> None:
+        self._look_for_shortage()
         if self._exchanger:
             self._exchanger.tick()
         for heard in self._links.survey():

@@ -70,15 +70,14 @@ class Founding:
         self._context = context
         self._count, self._arrived_at = 0, context.clock.now
 
-    def size(self) -> int:
-        """How many members the run's first step waits for."""
+    def size(self, count: int) -> int:
+        """How many workers the run's first step waits for, now that it has `count`."""
         context, view, now = self._context, self._context.view, self._context.clock.now
         if view.started or (wait_s := view.founding_wait_s) is None:
             return view.founding_size
-        count = len(view.members)
         if count > self._count:
             self._count, self._arrived_at = count, now
         is_coming = any(not peer.gossip.ready for peer in context.learners())
         if is_coming or 2 * count < view.founding_size:
             wait_s *= _MINORITY_WAITS
-        return count if now - self._arrived_at > wait_s else view.founding_size
+        return max(count, 1) if now - self._arrived_at > wait_s else view.founding_size

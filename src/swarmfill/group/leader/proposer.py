@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -166,10 +166,10 @@ class Leader:
         )
         stepping = selection is not None
         urgent = view.proposer != context.me.name or audit or self._proven_members.outdated(round)
-        undialable = self.reports.undialable()
+        undialable, disputed = self.reports.undialable(), self.reports.disputed()
         audit_result = selection.audit_result if selection else self._early_audit_result(round)
         urgent |= (
-            undialable != view.undialable
+            (undialable, disputed) != (view.undialable, view.disputed)
             or lift is not None
             or (bool(audit_result) and not stepping)
         )
@@ -182,9 +182,9 @@ class Leader:
         self._quorate_since = self._quorate_since or now if context.quorate() else None
         settled = now - (self._quorate_since or now) > _REGAINED_S
         evicted = self.inquiry.evictable() if settled else []
-        calm = settled and view.started and not self.inquiry.suspects
+        calm = settled and not self.inquiry.suspects
         review = bool(self.roll.called) or (calm and now - self._reviewed_at > _REVIEW_S)
-        review |= not view.started and len(view.members) >= self._founding.size()
+        review |= not view.started and self._is_full(view.members)
         review |= settled and self.inquiry.mediator() is not None
         if not (stepping or urgent or evicted or self._requests or review):
             return None
@@ -215,7 +215,8 @@ class Leader:
         undialable = tuple(name for name in undialable if name not in gone)
         if links:  # One that stands aside is still named, for as long as it is an outcast.
             away = {*evicted, *(each.name for each in view.outcasts)} - members.keys()
-            links = {n: links[n] and n in staying for n in links if n in staying or n in away}
+            named = {*staying, *away, *({*view.standbys} - gone)}
+            links = {name: links[name] and name in staying for name in links if name in named}
         if {*next_voters} != {*view.voters}:
             self.roll.end()
         self._new_voters |= not set(next_voters) <= set(view.voters)
@@ -249,6 +250,7 @@ class Leader:
             slow_links=None if links == view.slow_links else links,
             dissents=tuple(self._dissents.values())[:MAX_NAMED],
             handover=handover,
+            disputed=tuple(name for name in disputed if name in next_voters and name not in gone),
         )
         self._dissents = {}  # If the record is not chosen, they are sent again.
         self._proposed_at = now
@@ -306,6 +308,7 @@ class Leader:
             slow=after.slow,
             unproven=(*after.unproven, *fresh),
             undialable=after.undialable,
+            disputed=after.disputed,
         )
 
     def _joining(self, members: dict[str, Member]) -> tuple[str, ...]:
@@ -571,17 +574,29 @@ class Leader:
         back = stepped_since and name not in context.absentees
         return not (back or offered & context.topology.mask(name))
 
+    def _founders(self, members: Mapping[str, Member]) -> tuple[str, ...]:
+        """Those that would take the first step. A standby does only if it has been promoted."""
+        promoted = self._requesting(RequestKind.RANK)
+        names = (name for name, each in members.items() if not each.standby or name in promoted)
+        return tuple(names)[: self._context.view.founding_size]
+
+    def _is_full(self, members: Mapping[str, Member]) -> bool:
+        count = len(self._founders(members))
+        return count >= self._founding.size(count)
+
     def _admissions(self, removed: tuple[str, ...]) -> tuple[Member, ...]:
-        """The first step is taken by exactly the founding number of members."""
+        """The first step is taken by exactly the founding number of workers."""
         view = self._context.view
-        room = (MAX_MEMBERS if view.started else view.founding_size) - len(view.members)
-        room += len(removed)
+        members = {name: each for name, each in view.members.items() if name not in removed}
         admitted = []
         for name in self._requesting(RequestKind.ADMIT):
-            needs = name not in view.members or name in removed
-            if room >= needs:
-                room -= needs
-                admitted.append(self._requests[name].request.member)
+            member = self._requests[name].request.member
+            fits = (
+                view.started or member.standby or len(self._founders(members)) < view.founding_size
+            )
+            if name in members or (fits and len(members) < MAX_MEMBERS):
+                members[name] = member
+                admitted.append(member)
         return tuple(admitted)
 
     def _roles(
@@ -601,8 +616,8 @@ class Leader:
         staying = {name: step for name, step in view.ranked.items() if name not in gone}
         ranked: tuple[str, ...] = ()
         if not view.started:
-            full = len(members) >= self._founding.size()
-            ranked = tuple(members) if full and not self.reports.awaited(members.values()) else ()
+            if self._is_full(members) and not self.reports.awaited(members.values()):
+                ranked = self._founders(members)
         elif selection or not staying:
             early = self.reports.held_back() if staying else set()
             alive = (name for name in self._requesting(RequestKind.RANK) if name not in early)
@@ -628,11 +643,16 @@ class Leader:
             context.conduct.dissenters | context.conduct.misfits
         )
         seasoned.update(n for n in view.standbys if context.confirms(n) and not context.lagging(n))
-        seasoned = seasoned - gone if view.started else {*roles.ranked}
-        slow = tuple(name for name in (*slow, *too_slow) if name in roles.staying)
+        seasoned = seasoned - gone if view.started else self.reports.seatable(members.values())
+        slow = (*slow, *too_slow)
         undialable = tuple(name for name in undialable if name not in gone)
         current = tuple(name for name in view.voters if name not in gone)
         suspects = {*self.inquiry.suspects, *self._requesting(RequestKind.LEAVE)}
+        marked = undialable
+        if disputed := {*self.reports.disputed()} - gone:
+            # A member that cannot be dialled at all might have no link to those.
+            undialable = tuple(name for name in marked if name not in disputed)
+            seasoned -= {*undialable}
         if too_slow:
             unseated = voters.spared(members, too_slow, seasoned - suspects - {*undialable})
             seasoned, current = seasoned - unseated, tuple(n for n in current if n not in unseated)
@@ -658,13 +678,16 @@ class Leader:
         )
         # The order of succession. One with a cut link would soon have to hand over again.
         last = {*slow, *self._sum_coordinator.unfit}
-        chosen = tuple(sorted(chosen, key=lambda name: (name in undialable, name in last)))
+        short = {name for name in chosen if name not in gone and self._is_short(name)}
+        chosen = tuple(sorted(chosen, key=lambda n: (n in short, n in marked, n in last)))
         wanted = self.inquiry.mediator() or (stepping and self._survey.better_leader()) or me
-        fit = sorted(
-            chosen,
-            key=lambda name: (name in suspects, name in undialable, name in slow, name != wanted),
-        )
+        flaws = suspects, undialable, short, marked, slow
+        fit = sorted(chosen, key=lambda name: (*(name in each for each in flaws), name != wanted))
         return chosen, fit[0] if fit else ""
+
+    def _is_short(self, name: str) -> bool:
+        context = self._context
+        return context.is_short if name == context.me.name else context.peer(name).gossip.is_short
 
     def _may_seat(self, names: tuple[str, ...], roles: _Roles) -> bool:
         """If only one member or only the silent are left, there is no choice to wait for,

@@ -163,18 +163,26 @@ def select(
 
 
 def next_length(view: View, proven_ranks: int, total: Sum) -> int | None:
-    """The median of the proven members' requests, so that no single worker or newcomer can set
-    it."""
-    requests = [
-        timing.next_length
+    """The median of the proven members' requests, so that no single worker or newcomer sets it.
+
+    One that gives a gradient and no request wants its length to stay. None unless most ask.
+    """
+    requests = {
+        rank: timing.next_length
         for rank, timing in total.timings.items()
         if proven_ranks >> rank & 1
         and timing.next_length
         and timing.next_length % view.unit_bytes == 0
+    }
+    kept = [
+        kind.length
+        for kind, ranks in total.kinds().items()
+        for rank in bits.ranks(ranks & proven_ranks)
+        if kind.length and rank not in requests
     ]
-    if requests and view.reduction != "gather":
-        return statistics.median_low(requests)
-    return view.length if view.length_is_fixed else None
+    if len(requests) > len(kept) and view.reduction != "gather":
+        return statistics.median_low([*requests.values(), *kept])
+    return None
 
 
 def _has_two_seniors(view: View, ranks: int) -> bool:

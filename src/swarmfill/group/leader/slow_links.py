@@ -109,7 +109,8 @@ class SlowLinks:
         context = self._context
         view, me = context.view, context.me.name
         is_slow = me in cut and me not in view.slow_links and self._is_heavy(view.length or 0)
-        if is_slow and self._may_rest(me) and len(view.resting) < self.most_resting():
+        has_room = not context.ranked or len(view.resting) < self.most_resting()
+        if is_slow and self._may_rest(me) and has_room:
             return view.slow_links | {me: True}  # That record has another leader.
         if not view.resting:
             return view.slow_links
@@ -142,6 +143,10 @@ class SlowLinks:
                 self._quick_sums[name] = self._quick_sums.get(name, 0) + 1
                 if self._quick_sums[name] >= _CLEARING_SUMS:
                     del links[name]
+        for name in [each for each in view.standbys if each in links] if size_bytes else ():
+            self._quick_sums[name] = (self._quick_sums.get(name, 0) + 1) * self._keeps_up(name)
+            if self._quick_sums[name] >= _CLEARING_SUMS:
+                del links[name]
         for name in sorted(rests_s, key=lambda each: -rests_s[each]):
             if name in view.ranked and name not in view.resting:
                 must_count = timings.get(context.topology.rank[name], Timing()).must_count

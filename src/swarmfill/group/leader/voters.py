@@ -34,21 +34,17 @@ def choose(
     """
     pool = eligible(members, seasoned, current, suspects)
 
-    def unfitness(name: str) -> tuple[bool, ...]:
-        doubts = name in suspects, name in untried, name in undialable, name in overdue
-        return *doubts, not members[name].stable, name != first, name not in current
+    def machine(name: str) -> object:
+        return members[name].machine or name
 
-    # Members on one machine die together. On fewer machines, sharing still survives a process.
-    fittest = {members[n].machine or n: n for n in sorted(pool, key=unfitness)[::-1]}
     unsure = {*suspects, *untried, *undialable}
-    if sum(name not in unsure for name in fittest.values()) >= _LEAST_MACHINES:
-        doubles = {*pool} - {*fittest.values()}
-        members = {name: each for name, each in members.items() if name not in doubles}
-        pool = [name for name in pool if name not in doubles]
+    is_spread = len({machine(name) for name in pool if name not in unsure}) >= _LEAST_MACHINES
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
     stable = _stable(
         members, [name for name in pool if name not in untried], current, suspects, undialable
     )
+    if is_spread and len({*map(machine, stable)}) < _LEAST_MACHINES:
+        stable = []
     pool = stable or pool
     reachable = {name: members[name] for name in stable or members if name not in undialable}
     if undialable and any(name not in suspects for name in reachable):
@@ -71,18 +67,32 @@ def choose(
     taken: Counter[str] = Counter()
     turns = {}
     doubt = {n: at for at, n in enumerate(members, 1) if n in untried and n not in current}
-    for name in sorted(
-        pool, key=lambda n: (n in suspects, n in doubt, n in overdue, n != first, n not in current)
-    ):
+    doubts = {name: (name in suspects, name in doubt, name in overdue) for name in pool}
+    places: dict[str, int] = {}
+    sharing: Counter[object] = Counter()
+    for name in sorted(pool, key=lambda n: (doubts[n], n != first, n not in current)):
+        places[name] = sharing[machine(name)]
+        sharing[machine(name)] += 1
+    # Regions take turns, the largest first, so no smaller one gets half of the seats. Within a
+    # region, its machines do.
+    for name in sorted(places, key=lambda n: (doubts[n], places[n])):
         region = members[name].region
-        # Regions take turns, the largest first, so no smaller one gets half of the seats.
-        turn = taken[region], -sizes[region], name not in current
+        turn = taken[region], -sizes[region], places[name], name not in current
         turns[name] = (name in suspects, doubt.get(name, 0), name in overdue, *turn)
         taken[region] += 1
     chosen = sorted(turns, key=turns.__getitem__)[:count]
+    chosen = _outlasting_a_machine(chosen, machine)
     if first in pool and first not in chosen and count == 1:
         chosen = [first]
     return tuple(sorted(chosen, key=(*current, *pool).index))
+
+
+def _outlasting_a_machine(names: list[str], machine: Callable[[str], object]) -> list[str]:
+    """As many of the first as leave no machine a majority, or all if no number does."""
+    for count in range(len(names), _LEAST_MACHINES - 1, -2):
+        if 2 * len(_largest(names[:count], machine)) < count:
+            return names[:count]
+    return names
 
 
 def spared(members: Mapping[str, Member], slow: Collection[str], fit: set[str]) -> set[str]:

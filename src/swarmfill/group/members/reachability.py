@@ -71,6 +71,7 @@ class Knocker:
         self._doors, undialable, healed_at = doors, {*view.undialable}, context.peers.returned_at
         reached = (m.name for m, door in doors.items() if door.reached and m.name in undialable)
         context.lab = min((context.me.name, *reached)) if context.undialable else ""
+        settled = undialable - {*view.disputed}
         due = [
             (member, door)
             for member, door in doors.items()
@@ -78,7 +79,7 @@ class Knocker:
             or (not door.knocked_at and member.name in marked)
             or (
                 now - door.since >= _AGAIN_S
-                and (member.name not in undialable or healed_at > door.knocked_at)
+                and (member.name not in settled or healed_at > door.knocked_at)
             )
         ]
         for member, door in due[: self._at_once]:
@@ -140,7 +141,7 @@ class Knocker:
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
         again, door.failed = door.failed, True
         is_sure = again or undialable or (lasted and context.peers.confirms(member))
-        return Knocked(member, False, hops) if is_sure else None
+        return Knocked(member, False, hops, accuser=context.me.name) if is_sure else None
 
 
 class Reports:
@@ -152,6 +153,7 @@ class Reports:
         """Founders that have answered a knock."""
         self._reached_by: dict[Member, set[str]] = {}
         """For each newcomer that waits for a rank: the members whose knocks it has answered."""
+        self._accusers: dict[Member, set[str]] = {}
         self._told_at = dict.fromkeys(
             map(view.members.__getitem__, view.undialable), context.clock.now
         )
@@ -165,13 +167,12 @@ class Reports:
         return (new | self._admitted_within(_TRIAL_S)) - {*seated}
 
     def awaited(self, founders: Collection[Member]) -> bool:
-        """Whether choosing the run's first voters has to wait for a knock.
+        """Whether the run's start has to wait for a knock. Of two founders only one votes."""
+        return len(founders) > 2 and bool(self._pending(founders))
 
-        It need not with two founders, of whom only the first votes, or once three can be dialled.
-        """
-        pending = self._pending(founders)
-        reached = {each.name for each in founders} - pending - {*self._context.view.undialable}
-        return len(founders) > 2 and bool(pending) and len(reached) < 3
+    def seatable(self, founders: Collection[Member]) -> set[str]:
+        """Those that may vote while the run gathers."""
+        return {each.name for each in founders} - self._pending(founders)
 
     def _pending(self, founders: Iterable[Member]) -> set[str]:
         """Those whose first knock has yet to tell."""
@@ -222,6 +223,7 @@ class Reports:
                 self._reached.add(member)
         elif self._context.view.members.get(member.name) == member and member.name not in suspects:
             self._told_at[member] = self._context.clock.now
+            self._accusers.setdefault(member, set()).add(report.accuser)
 
     def undialable(self) -> tuple[str, ...]:
         view, now = self._context.view, self._context.clock.now
@@ -230,7 +232,18 @@ class Reports:
             for member, at in self._told_at.items()
             if now - at < _LEASE_S and view.has(member.name, member.incarnation)
         }
+        self._accusers = {m: by for m, by in self._accusers.items() if m in self._told_at}
         return tuple(sorted(member.name for member in self._told_at))
+
+    def disputed(self) -> tuple[str, ...]:
+        """As `View` has them. The fault may be the accuser's, and the other voters reach them."""
+        view = self._context.view
+        return tuple(
+            name
+            for name in self.undialable()
+            if name in view.voters and (name in view.disputed or name not in view.undialable)
+            if len(self._accusers.get(view.members[name], set()) & view.members.keys()) < 2
+        )
 
 
 def _is_wary(view: View) -> bool:

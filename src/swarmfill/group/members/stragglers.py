@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 import math
+import statistics
+from collections import deque
 
 from swarmfill.group.clock import Clock
 from swarmfill.group.events import Contribute
 
 _LEAST_S = 2.4
 _FACTOR = 3.0
+_OWN_DELAY = 1.5
+"""Times the group's pace. A long step that all took, such as an evaluation, is not remembered."""
+_RECENT_STEPS = 5
 _LEAST_AT_FIRST_S = 10.0
 _FACTOR_AT_FIRST = 10.0
 _FREEZE_S = 10.0
@@ -41,6 +46,9 @@ class TrainerWatch:
         self._since = clock.now
         self._limit_s = _LEAST_S
         self._usual_s = self._hash_s = self._transit_s = 0.0
+        self._took_s, self._pace_s = 0.0, math.inf
+        """Its own time over this step, and the group's if that has waited for it."""
+        self._recent_s: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._misses = 0
         self._freezing = False
 
@@ -48,6 +56,9 @@ class TrainerWatch:
         self._usual_s *= 0.95
         self._hash_s = contribution.hash_s
         self.stirred()
+        if self._took_s:
+            self._recent_s.append(self._took_s)
+        self._took_s, self._pace_s = 0.0, math.inf
         self.contribution, self.repairing, self._misses = contribution, False, 0
 
     def stepped(self, update_bytes: int) -> None:
@@ -71,7 +82,10 @@ class TrainerWatch:
 
     def stirred(self) -> None:
         if not (self.absent or self.repairing):
-            self._usual_s = max(self._usual_s, self._clock.now - self._since)
+            took_s = self._clock.now - self._since
+            self._took_s = max(self._took_s, took_s)
+            if took_s > _OWN_DELAY * self._pace_s:
+                self._usual_s = max(self._usual_s, took_s)
         self._since, self.absent = self._clock.now, False
 
     def freezing(self, active: bool) -> None:
@@ -89,7 +103,8 @@ class TrainerWatch:
 
         Only a run's `opening` step allows for warming up. The group never waits so for a joiner.
         """
-        limit_s = max(_LEAST_S, self._transit_s, _FACTOR * self._usual_s, _FACTOR * pace_s)
+        self._pace_s, typical_s = pace_s, statistics.median_high(self._recent_s or [0.0])
+        limit_s = max(_LEAST_S, self._transit_s, _FACTOR * max(self._usual_s, typical_s, pace_s))
         limit_s = max(limit_s, self.patience_s) + self._hash_s
         if opening:
             limit_s = max(limit_s, _LEAST_AT_FIRST_S, _FACTOR_AT_FIRST * pace_s)

@@ -6,7 +6,14 @@ from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
 from swarmfill.group.members.neighbors import Neighbors
-from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Gossip, Heartbeat, PeerState
+from swarmfill.group.messages import (
+    ANY_BYTES,
+    MAX_NAMED_LEARNERS,
+    NO_BALLOT,
+    Gossip,
+    Heartbeat,
+    PeerState,
+)
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.group.paxos.acceptor import LogReplica
 
@@ -21,6 +28,8 @@ class Heartbeats:
         self.stalls = Stalls(context)
         self.entering = False
         """This worker has asked to be admitted, whatever the group's size."""
+        self.misses_turn = False
+        """Its trainer has not taken a vacancy that is its own, so the next standby should."""
 
     def idle(self, step: int, follower: Follower, known: list[str], astray: bool) -> None:
         """For a worker with no view, which can only ask for one, and say who it is now.
@@ -128,12 +137,14 @@ class Heartbeats:
             survey=replica.survey.index if costs else -1,
             costs=costs,
             turn=self._turn(peer) if replica.office else 0,
-            wanted_size=_ANY_SIZE if self.entering else context.me.wanted_size,
+            wanted_size=self._wanted_size(),
             tally=replica.round.attempts.tally(),
             taking=context.peers.is_sending(peer),
             kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),
             lab=context.lab,
+            is_short=context.is_short,
+            passed_over=self.passed_over() if replica.office else (),
             learners=context.learner_addresses() if peer.name in context.children() else (),
             link_times=context.link_times.report(below) if upward else {},
         )
@@ -223,6 +234,24 @@ class Heartbeats:
             else:
                 missing.append(child)
         return tuple(dict.fromkeys(missing))
+
+    def _wanted_size(self) -> int:
+        if self.entering:
+            return _ANY_SIZE
+        return 0 if self.misses_turn else self._context.me.wanted_size
+
+    def passed_over(self) -> tuple[str, ...]:
+        """For the leader, as `Gossip` has them."""
+        context = self._context
+
+        def is_out(name: str) -> bool:
+            if name == context.me.name:
+                return self.misses_turn
+            peer = context.peer(name)
+            return peer.state.index >= 0 and not peer.gossip.wanted_size
+
+        waiting = (name for name in context.view.standbys if context.view.members[name].wanted_size)
+        return tuple(filter(is_out, waiting))[:MAX_NAMED_LEARNERS]
 
     def ready_learners(self, wanted_size: int) -> int:
         return sum(bool(peer.gossip.ready) for peer in self._rivals(wanted_size))

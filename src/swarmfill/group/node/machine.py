@@ -6,6 +6,7 @@ polls every `TICK_S`. `now` is any clock in seconds, and may jump.
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -50,6 +51,8 @@ _FOUNDER_BACKLOG_BYTES = 128 << 20
 _MAX_SOURCES = 16
 _MOST_DISPLACEMENTS = 3
 """A namesake that takes this worker's place so often is alive, and not one that has just ended."""
+_RETALIATION_S = 15.0
+"""A namesake that lives takes its place back within this time."""
 
 
 class Node:
@@ -79,7 +82,7 @@ class Node:
         self._aliases: dict[str, str] = {}
         """What the neighbors that were dialled before a `Follow` call themselves."""
         self.phase = Phase.IDLE
-        self._displacements = 0
+        self._displacements, self._displaced_another_at = 0, -math.inf
         self._motions: dict[events.Dissent | events.Handover, bytes] = {}
         """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
@@ -536,19 +539,23 @@ class Node:
             change_log.tell(
                 entry.record, self._told_view or entry.view, entry.view, self.context.me.name
             )
-        self._told_view = entry.view
+        before, self._told_view = self._told_view or self.context.log.base, entry.view
         if self._trainer.contribution and self._trainer.contribution.step < entry.view.step:
             self._trainer.contribution = None
         if entry.member and self.phase is Phase.LEARNER:
             self._enter(Phase.MEMBER)
             self._requester.admitting, self._requester.removed_at = False, None
             self._trainer.restart()
+            if not self._displacements and self.context.me.name in before.members:
+                self._displaced_another_at = entry.at
         elif self.phase is Phase.MEMBER and not entry.member:
             self._enter(Phase.LEARNER)
             self._requester.removed_at = entry.view.index
             self._reincarnate()
             if self.context.me.name in entry.view.members:
-                self._displacements += 1
+                # Of two twins, the one that began it must reach the limit first.
+                began = entry.at - self._displaced_another_at < _RETALIATION_S
+                self._displacements += 1 + (began and not self._displacements)
                 if self._displacements >= _MOST_DISPLACEMENTS:
                     self.context.outputs.append(events.Twinned())
 

@@ -19,6 +19,8 @@ _FIRST_STEP_S = 900.0
 """Nothing is known yet of how long a step takes, and a round of DiLoCo takes minutes."""
 _FROZEN_S = 5.0
 """How long a `Freezing` is believed. A stay repeats it each second, and a hung trainer does not."""
+_REPLAY_S = 1.0
+"""A step that a newcomer hears of so soon may have been taken long ago."""
 _NAMED = 12
 _RUNNING = Stalled("")
 
@@ -49,6 +51,7 @@ class Stalls:
         self._undecided_since: float | None = None
         self._step, self._started = (b"", -1), False
         self._stepped_at = self._seen_at = self._said_at = self._polled_at = context.clock.now
+        self._is_timing, self._following_since = False, context.clock.now
         self._gaps_s: deque[float] = deque(maxlen=64)
 
     @property
@@ -64,8 +67,10 @@ class Stalls:
         context, now = self._context, self._context.clock.now
         self._discount_freezes(informant)
         if (step := (context.view.run, context.view.step)) != self._step:
-            if step[0] == self._step[0]:
-                self._gaps_s.append(now - self._stepped_at)
+            if step[0] != self._step[0]:
+                self._is_timing, self._following_since = context.view.round == 0, now
+            else:
+                self._time_step()
             self._step, self._stepped_at, self.ahead_of_successor = step, now, False
             self._seen_at = now
         if context.view.started and not self._started:  # The founding was no part of a step.
@@ -83,6 +88,14 @@ class Stalls:
     def end(self) -> None:
         """This worker has no view any more."""
         self.current, self.inquorate_since, self._step = _RUNNING, None, (b"", -1)
+
+    def _time_step(self) -> None:
+        """A step counts only if it was seen to begin, which one that is replayed was not."""
+        context, now = self._context, self._context.clock.now
+        if self._is_timing:
+            self._gaps_s.append(now - self._stepped_at)
+        is_level = all(p.state.step <= context.view.step for p in context.peers.table.values())
+        self._is_timing = is_level and (self._is_timing or now - self._following_since > _REPLAY_S)
 
     def _discount_freezes(self, informant: Peer | None) -> None:
         """Time in which a trainer is held up by serving a pull is no part of a step."""
@@ -112,7 +125,7 @@ class Stalls:
             return Stalled(told.stalled, told.cause)
         waited_s = now - self._stepped_at - (0 if office else _STALL_S)
         if not view.started and waited_s > _OVERDUE_S:
-            count = f"{len(view.members)} of its {view.founding_size}"
+            count = f"{view.worker_count} of its {view.founding_size}"
             return self._stopped("founding", f"the run has {count} founding members")
         if waited_s > self._overdue_s(replica):
             if context.stranded_at is not None:

@@ -40,7 +40,7 @@ class Waiting:
         yield effects.Reseed()
 
     def _keep_vote(self) -> Flow[None]:
-        """Becomes a member with no rank, once the run has started.
+        """Becomes a member with no rank.
 
         A stable standby always does, so that it can vote. Any other holder does so only when the
         group has no other copy.
@@ -49,7 +49,7 @@ class Waiting:
 
         def may_ask() -> bool:
             started = bool(life.standing and life.standing.started)
-            welcome = started and (life.stable or life.is_needed)
+            welcome = life.stable or (started and life.is_needed)
             return welcome and not (life.member or life.verification.disputes)
 
         yield from self._following.until(lambda: self._is_wanted() or may_ask())
