@@ -1,6 +1,7 @@
 """Groups on real sockets."""
 
 import asyncio
+import errno
 import time
 
 import numpy as np
@@ -157,19 +158,19 @@ def test_a_repaired_member_that_trails_the_head_is_waited_for_again(play):
     play(story)
 
 
-def test_of_two_workers_with_one_name_one_is_told_however_slowly_they_take_turns(play):
+def test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take_turns(play):
     async def story(group):
         workers = await group.found(3)
         group.keys["w4"] = group.keys["w3"]
         twins = [workers[2], group.add()]
         twins[1].follow(workers[0])
-        for turn in range(1, 6):
+        for turn in range(1, 5):
             coming, going = twins[turn % 2], twins[1 - turn % 2]
             assert not going.got(events.Twinned)
             coming.service.submit(events.Admit())
             await group.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
             await group.until(lambda: not going.standing.member)  # noqa: B023
-        assert twins[0].got(events.Twinned) and not twins[1].got(events.Twinned)
+        assert twins[1].got(events.Twinned) and not twins[0].got(events.Twinned)
 
     play(story)
 
@@ -187,4 +188,19 @@ def test_a_worker_that_lags_does_not_find_a_reachable_member_undialable(play, mo
         lagging.cancel()
 
     monkeypatch.setattr(dialing, "KNOCK_S", 0.01)
+    play(story)
+
+
+@pytest.mark.parametrize(("number", "verdict"), [(errno.EMFILE, None), (errno.ECONNREFUSED, False)])
+def test_a_knock_that_fails_for_the_knockers_own_shortage_accuses_nobody(
+    play, monkeypatch, number, verdict
+):
+    async def connect(*_):
+        raise OSError(number, "no connection")
+
+    async def story(group):
+        one, other = group.add(), group.add()
+        assert await dialing.knock("w2", other.address, one.credentials) is verdict
+
+    monkeypatch.setattr(dialing, "connect", connect)
     play(story)

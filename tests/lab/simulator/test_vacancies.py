@@ -18,6 +18,18 @@ def test_a_standby_does_not_wait_behind_one_that_would_not_fill_the_vacancy(stab
     assert {*view(world).ranked} == {"w0", "w1", "spare"}
 
 
+@pytest.mark.parametrize("stable", ["", "stu"])
+def test_a_standby_whose_trainer_hangs_loses_its_turn(stable):
+    world = group("aaa", step_s=60.0)
+    for name, wanted_size in (("s", 3), ("t", 3), ("u", 3)):
+        world.join(Host(name, stable=name in stable, wanted_size=wanted_size), standby=True)
+        world.timeline.run(3)
+    world.pause("s", 60, trainer_only=True)
+    world.kill("w2")
+    world.timeline.run(12)
+    assert [world.workers[name].life.is_promoted for name in "tu"] == [True, False]
+
+
 def test_when_every_worker_has_gone_the_next_update_and_commit_say_so(monkeypatch):
     def commit(life, contribution):
         commits.append((yield from usual(life, contribution)))

@@ -30,6 +30,7 @@ _UPDATE_OVERHEAD_BYTES = 1024
 _VOTERS_CAPS = 2
 """A standby gets so many times its cap while it votes, which it stops doing beyond the first."""
 _LAG_S = 10.0
+_TURN_S = 3.0
 _LENGTH_OF_OTHERS = (
     ". This founder had given no gradient, so the run has trained only on other workers'. If their "
     "length is wrong, found the run again from its first state, and give `found` the `length`"
@@ -48,7 +49,8 @@ class Delivery:
         self._view: View | None = None
         self._standing: Standing | None = None
         self.member = False
-        self._turn = 0
+        self._turn, self._passed_over = 0, tuple[str, ...]()
+        self._wanted_since: float | None = None
 
     @property
     def current(self) -> bool:
@@ -71,13 +73,20 @@ class Delivery:
         return self.step == step
 
     def acknowledge(self, step: int) -> None:
+        self._wanted_since = self._wanted_since and self._context.clock.now  # It does not hang.
         self.applied = step
         while self._backlog and self._backlog[0][0] <= step:
             self._backlog_bytes -= self._backlog.popleft()[1]
 
-    def take_turn(self, turn: int) -> None:
-        if self._view and turn != self._turn:
-            self._turn = turn
+    @property
+    def misses_turn(self) -> bool:
+        """The trainer has long been told of a vacancy that is its to fill."""
+        now = self._context.clock.now
+        return now - (self._wanted_since or now) > _TURN_S
+
+    def take_turn(self, turn: int, passed_over: tuple[str, ...]) -> None:
+        if self._view and (turn, passed_over) != (self._turn, self._passed_over):
+            self._turn, self._passed_over = turn, passed_over
             self._announce(self._view)
 
     def poll(self) -> str | None:
@@ -157,8 +166,11 @@ class Delivery:
         standbys, turn = view.standbys, 0 if self.member else self._turn
         if self.member and name in standbys:
             ahead = (view.members[each] for each in standbys[: standbys.index(name)])
+            ahead = (each for each in ahead if each.name not in self._passed_over)
             wanted_size = self._context.me.wanted_size
             turn = self._turn + sum(each.wanted_size >= wanted_size for each in ahead)
+        is_wanted = self._context.me.wanted_size - view.worker_count > turn
+        self._wanted_since = self._wanted_since or self._context.clock.now if is_wanted else None
         standing = Standing(
             run=view.run,
             step=view.step,
@@ -167,7 +179,7 @@ class Delivery:
             member=self.member,
             rank=view.slots.index(name) if self.member and name in view.ranked else None,
             size=len(view.slots),
-            members=len(view.members) - len(standbys),
+            members=view.worker_count,
             shortfall_rank=turn,
             audited=view.audited,
             logged=view.logged_root,

@@ -166,7 +166,8 @@ class Leader:
         )
         stepping = selection is not None
         urgent = view.proposer != context.me.name or audit or self._proven_members.outdated(round)
-        undialable, disputed = self.reports.undialable(), self.reports.disputed()
+        undialable = self.reports.undialable()
+        disputed = self.reports.disputed(self.inquiry.suspects)
         audit_result = selection.audit_result if selection else self._early_audit_result(round)
         urgent |= (
             (undialable, disputed) != (view.undialable, view.disputed)
@@ -648,11 +649,8 @@ class Leader:
         undialable = tuple(name for name in undialable if name not in gone)
         current = tuple(name for name in view.voters if name not in gone)
         suspects = {*self.inquiry.suspects, *self._requesting(RequestKind.LEAVE)}
-        marked = undialable
-        if disputed := {*self.reports.disputed()} - gone:
-            # A member that cannot be dialled at all might have no link to those.
-            undialable = tuple(name for name in marked if name not in disputed)
-            seasoned -= {*undialable}
+        marked, disputed = undialable, self.reports.disputed(self.inquiry.suspects)
+        undialable = tuple(name for name in marked if name not in disputed)
         if too_slow:
             unseated = voters.spared(members, too_slow, seasoned - suspects - {*undialable})
             seasoned, current = seasoned - unseated, tuple(n for n in current if n not in unseated)
@@ -675,6 +673,7 @@ class Leader:
             overdue,
             hung,
             labs,
+            disputed,
         )
         # The order of succession. One with a cut link would soon have to hand over again.
         last = {*slow, *self._sum_coordinator.unfit}

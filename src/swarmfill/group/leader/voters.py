@@ -24,13 +24,15 @@ def choose(
     overdue: Collection[str] = (),
     hung: Collection[str] = (),
     labs: Mapping[str, str] = {},
+    disputed: Collection[str] = (),
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
     Fresh members vote only when nobody else is left, and the `untried` after all others, the
     oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
     The `overdue` yield a seat to another candidate, but never make the seats fewer.
-    Undialable members that have dialled each other have the same entry in `labs`.
+    Undialable members that have dialled each other have the same entry in `labs`. The `disputed`
+    may be undialable too. They keep their seats, but nobody loses one to them.
     """
     pool = eligible(members, seasoned, current, suspects)
 
@@ -40,9 +42,9 @@ def choose(
     unsure = {*suspects, *untried, *undialable}
     is_spread = len({machine(name) for name in pool if name not in unsure}) >= _LEAST_MACHINES
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
-    stable = _stable(
-        members, [name for name in pool if name not in untried], current, suspects, undialable
-    )
+    has_others = not all(members[name].stable for name in current)
+    hidden = (*undialable, *disputed) if has_others else undialable
+    stable = _stable(members, [n for n in pool if n not in untried], current, suspects, hidden)
     if is_spread and len({*map(machine, stable)}) < _LEAST_MACHINES:
         stable = []
     pool = stable or pool

@@ -235,14 +235,20 @@ class Reports:
         self._accusers = {m: by for m, by in self._accusers.items() if m in self._told_at}
         return tuple(sorted(member.name for member in self._told_at))
 
-    def disputed(self) -> tuple[str, ...]:
-        """As `View` has them. The fault may be the accuser's, and the other voters reach them."""
-        view = self._context.view
+    def disputed(self, suspects: Collection[str]) -> tuple[str, ...]:
+        """As `View` has them. The fault may be the accuser's, unless others cannot reach that one
+        either, and so confirm that the two have no link."""
+        view, undialable = self._context.view, self.undialable()
+
+        def is_confirmed(name: str) -> bool:
+            accusers = self._accusers.get(view.members[name], set()) & view.members.keys()
+            return len(accusers) > 1 or not accusers.isdisjoint((*undialable, *suspects))
+
         return tuple(
             name
-            for name in self.undialable()
+            for name in undialable
             if name in view.voters and (name in view.disputed or name not in view.undialable)
-            if len(self._accusers.get(view.members[name], set()) & view.members.keys()) < 2
+            if not is_confirmed(name)
         )
 
 

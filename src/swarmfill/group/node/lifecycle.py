@@ -27,6 +27,8 @@ class Requester:
     def __init__(self, context: Context, trainer: TrainerWatch, stalls: Stalls) -> None:
         self._context, self._trainer, self._stalls = context, trainer, stalls
         self.admitting = False
+        self.is_promoted = False
+        """Its trainer has asked to enter, and not only to vote."""
         self.removed_at: int | None = None
         """The index of the record that removed it, while it still follows that history."""
         self.farewell: int | None = None
@@ -71,6 +73,7 @@ class Requester:
             return RequestKind.RESIGN
         # With a rank, one that is pulling again would pass for a holder of the state.
         may_train = self._trainer.alive and not self._trainer.repairing
+        may_train |= self.is_promoted and context.me.standby and not context.view.started
         return RequestKind.RANK if may_train and not context.ranked else None
 
     def _blocks_audit_result(self) -> bool:

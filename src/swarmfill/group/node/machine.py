@@ -165,6 +165,7 @@ class Node:
                     context.me = msgspec.structs.replace(context.me, standby=True)
                 # It stands until the trainer hears that it is a member: this view may be stale.
                 self._requester.admitting = True
+                self._requester.is_promoted |= not standby
                 self._follower.finish_pull()
             case events.Hold():
                 context.me, self._trains = msgspec.structs.replace(context.me, standby=True), False
@@ -607,6 +608,10 @@ class Node:
         caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
         delivered = not self._delivery or self._delivery.current
         self.heartbeats.entering = self._requester.admitting
+        waiting = (
+            self._delivery if follower.pace.pulled and not self._requester.is_promoted else None
+        )
+        self.heartbeats.misses_turn = bool(waiting and waiting.misses_turn)
         self.heartbeats.poll(replica, follower, caught_up, leaving, delivered)
         asides.send(context, replica)
         self._deliver(replica)
@@ -631,11 +636,12 @@ class Node:
             self._requester.admitting = False
         waits = not context.member or (context.me.standby and not context.ranked)
         if waits and delivery.current and replica.office:
-            delivery.take_turn(self.heartbeats.ready_learners(context.me.wanted_size))
+            turn = self.heartbeats.ready_learners(context.me.wanted_size)
+            delivery.take_turn(turn, self.heartbeats.passed_over())
         elif waits and delivery.current and context.trusts(replica.leader):
             leader = context.peer(replica.leader)
             if leader.state.index == context.view.index:
-                delivery.take_turn(leader.gossip.turn)
+                delivery.take_turn(leader.gossip.turn, leader.gossip.passed_over)
 
     def _donors(self) -> tuple[str, ...]:
         """Those known to be ahead come first: the members in an old view may all have left."""
