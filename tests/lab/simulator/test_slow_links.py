@@ -220,6 +220,7 @@ def test_owners_that_slow_down_together_give_up_their_stripes_in_one_new_plan():
         run_briskly_until(world, lambda: node.exchange and not node.exchange.owners & slow)
         assert node.exchange.plan.attempt[2] == 1
         next_step(world)
+        world.timeline.run(0.1)  # Until a trainer has applied it.
         assert contributors(world, view(world).step) == {*world.workers}
 
     assert_needs_its_rule(story, SlowLinks, "relieve_owners", lambda *_: False)
