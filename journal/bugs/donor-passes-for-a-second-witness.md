@@ -13,8 +13,8 @@ A joiner's own stale parts always fail the first check, so this took no second f
 
 **Fix.** Only jurors are witnesses of a pull in parts.
 
-**Not changed.** A juror whose own copy is not yet compared still counts as a witness. Of those 506 checks, 10 had a juror that had said so when it was dialled.
-In all that were traced, it had been compared by the time of the check, and marking such a copy would bring back the tie.
+A juror whose own copy is not yet compared at first still counted as a witness. Of those 506 checks, 10 had a juror that had said so when it was dialled, and all that were traced had been compared by the time of the check.
+It now counts as its donor, by what it last said and not by what it said at first, which would bring back the tie (`tests/transfer/test_witnesses.py`).
 
 **Cost.** Such a joiner now asks a second juror through the first, as any other copy on one word does.
 

@@ -3,7 +3,6 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.story import play
 from tests.lab.simulator.nats import labs
 from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.simulator.stripes import slow_down
@@ -35,9 +34,3 @@ def test_the_first_joiner_from_outside_a_nat_costs_sums_in_stripes_under_a_secon
     world.join(Host("new", "b", nat="D"))
     world.timeline.run(12)
     assert max(gaps_s(world, steps)) < world.job.step_s + 1
-
-
-@known("The cause has not been traced.")
-@pytest.mark.parametrize("seed", [1500006803, 1500008750])
-def test_everybody_trains_again_once_the_group_has_healed(seed):
-    play(seed)

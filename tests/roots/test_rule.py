@@ -87,3 +87,10 @@ def test_a_copy_of_this_step_changes_no_finding(seed):
         donor = chance.choice(claims)
         copy = Claim("copy", donor.root, False, Lineage.of_copy(STEP, donor.name))
         assert weigh(STEP, [*claims, copy]).root == weigh(STEP, claims).root
+
+
+def test_a_copy_of_a_copy_is_no_second_vote_against_a_worker_that_parted_before_both():
+    first = computed("first", b"x", 0, since=6, matched=8, donor="gone")
+    second = computed("second", b"x", 1, since=8, matched=8, donor="first")
+    finding = weigh(STEP, [first, second, Claim("standby", b"y", True, Lineage(matched=4))])
+    assert (len(finding.authors), finding.repaired, finding.stopped) == (1, (), ("standby",))

@@ -25,3 +25,12 @@ def test_a_gathers_peak_is_the_callers():
 def test_an_impossible_peak_is_refused(peak):
     with pytest.raises(ValueError, match="peak"):
         contribution(b"abc", 1, 0, "gather", peak=peak)
+
+
+@pytest.mark.parametrize("reduction", ["mean", "gather"])
+@pytest.mark.parametrize("count", [4, 2 << 20])
+def test_a_contribution_keeps_its_values_when_the_program_reuses_the_array(reduction, count):
+    """A commit that has paused may send it again."""
+    given = contribution(values := np.ones(count, np.float32), 1.0, 0, reduction)
+    values[:] = 2
+    assert (np.frombuffer(given.payload, np.float32) == 1).all()

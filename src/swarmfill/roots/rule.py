@@ -15,7 +15,7 @@ The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journa
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -178,7 +178,8 @@ def _count(step: int, votes: Sequence[Claim]) -> Finding:
 def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:
     agreeing = [each for each in votes if each.root == root]
     rivals = [each for each in votes if each.root != root]
-    sources = [(each, _source(each, agreeing, rivals)) for each in agreeing]
+    direct = {each.name: _source(each, agreeing, rivals) for each in agreeing}
+    sources = [(each, first_source(each.name, direct)) for each in agreeing]
     own = (each.seniority for each in agreeing if not each.lineage.borrowed)
     have_say = [pair for pair in sources if _has_say(step, pair[0])]
     return _Candidate(
@@ -188,6 +189,14 @@ def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:
         trains=any(each.proven and each.member for each in agreeing),
         seniority=min(own, default=math.inf),
     )
+
+
+def first_source(name: str, sources: Mapping[str, str]) -> str:
+    """Follows a chain of copies, since a copy of a copy repeats the first donor too."""
+    chain = [name]
+    while (name := sources.get(name, name)) not in chain:
+        chain.append(name)
+    return min(chain[chain.index(name) :])
 
 
 def _has_say(step: int, claim: Claim) -> bool:

@@ -129,6 +129,11 @@ def attached_to(capture: Capture, piece: int) -> bytes:
     return pieces[piece] if piece < len(pieces) else b""
 
 
+def watch(capture: Capture) -> Callable[[], bool]:
+    """A capture may have `watch()`. It returns a dearer `swapped`, which misses no change."""
+    return getattr(capture, "watch", lambda: bool)()
+
+
 def is_swapped(capture: Capture) -> bool:
     """A capture may have `swapped()`, which says that its memory holds other values for a while."""
     return bool(getattr(capture, "swapped", bool)())

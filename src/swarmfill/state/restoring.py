@@ -15,7 +15,7 @@ from fnmatch import fnmatchcase
 from typing import Any, Protocol, runtime_checkable
 
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
-from swarmfill.state import codec, condition, contents, parts
+from swarmfill.state import codec, condition, contents, parity, parts
 from swarmfill.state.contents import Content
 from swarmfill.state.layout import Description, Load, State
 from swarmfill.state.store import Range, own_store
@@ -156,6 +156,7 @@ def restore(state: State, saved: Saved) -> None:
     except LayoutMismatch as error:
         raise CheckpointMismatch(error.tensor, error.ours, error.theirs) from None
     condition.note_whole(state)
+    parity.note_restored(state.capture())
 
 
 def register(owner: Resumable) -> None:

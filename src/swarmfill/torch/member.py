@@ -393,6 +393,7 @@ class Standby:
     def __init__(self, training: Training, core: api.Standby) -> None:
         self._training, self.core = training, core
         self._exit, self._after = _entered(training, core), AfterPromotion()
+        core._engine.note_seeded()
 
     def promote(self, then: Callable[[], object] | None = None) -> None:
         """Makes `wait` return. Safe from any thread, and in a signal handler.

@@ -89,10 +89,9 @@ def contribution(
 def early(
     gradient: Any, weight: float, step: int, reduction: events.Reduction, take: Take
 ) -> events.Contribute:
-    """One that is given ahead of its commit. It has a copy of the values, however few they are."""
+    """One that is given ahead of its commit."""
     bare = _without_note(gradient, weight, step, reduction, 0.0, take)
-    payload = bare.payload if len(bare.payload) >= events.STRIPED_BYTES else bytes(bare.payload)
-    return msgspec.structs.replace(bare, payload=payload, is_early=True, ticket=next(_tickets))
+    return msgspec.structs.replace(bare, is_early=True, ticket=next(_tickets))
 
 
 def _without_note(
@@ -108,13 +107,15 @@ def _without_note(
         raise ValueError(
             f"A gathered gradient has at most {MAX_PAYLOAD_BYTES:,} bytes, not {view.nbytes:,}."
         )
-    # It is written to the sidecar before `commit` returns, so a small one need not be copied.
     payload = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
     if reduction != "gather":
         payload, peak = _measured(payload, reduction, take)
         if not peak < _LARGEST / weight:
             return events.Contribute(step, weight, b"", events.Flaw.NONFINITE, len(payload))
-    return events.Contribute(step, weight, cast(bytes, payload), peak=peak)
+    # A paused commit may send it again after the program has reused its memory.
+    is_copy = reduction != "gather" and len(payload) >= events.STRIPED_BYTES
+    values = cast(bytes, payload) if is_copy else bytes(payload)
+    return events.Contribute(step, weight, values, peak=peak)
 
 
 def _measured(

@@ -23,7 +23,7 @@ from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.ops.notes import Note
-from swarmfill.state import condition, restoring
+from swarmfill.state import condition, parity, restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
 from swarmfill.state.tree import Tree
@@ -414,6 +414,7 @@ def found(
     condition.require_whole(source)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
+    parity.require_unflipped(source.capture())
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes

@@ -25,11 +25,13 @@ from swarmfill.errors import (
     LayoutMismatch,
     NoRunFound,
     NotReproducible,
+    SwarmfillError,
     WorkerClosed,
 )
 from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
+from swarmfill.shortage import is_shortage
 from swarmfill.state import condition
 from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import parts_of, touched_by
@@ -68,6 +70,10 @@ _ONE_PART = "The state is one part, so serving a join takes up to two more copie
 
 class _FellBehind(Exception):
     pass
+
+
+class _Inseparable(Exception):
+    """`apply` has raised on some of the parts."""
 
 
 class Paused(Exception):
@@ -221,6 +227,7 @@ class Engine:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
         self._waiting_since, has_applied, was_refused = since, False, False
+        self._state_reader.is_lent = False
         try:
             effect = effect or next(flow)
             while True:
@@ -270,6 +277,8 @@ class Engine:
                 condition.note_failed_join(self._state)
             self.close()
             raise
+        finally:
+            self._state_reader.is_lent = True
 
     def close(self) -> None:
         if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
@@ -376,10 +385,14 @@ class Engine:
     def promote(self) -> None:
         self.sidecar.post(effects.Promoted())
 
+    def note_seeded(self) -> None:
+        """A standby's load is complete, so a later change of its seeded state is the program's."""
+        self._reseeder.joined(self._state)
+
     def finish_join(self) -> None:
         self._pulls_at_join = self.life.pulls
         if not self.life.member:
-            self._reseeder.joined(self._state)
+            self.note_seeded()
         self.report = self._account.report(self.life.step, self._pulls.parts, self._pulls.fallback)
         log.info(
             "This worker %s at step %d, in %.2f s. Its state of %s bytes came from %s.",
@@ -410,7 +423,10 @@ class Engine:
                 return news
             case effects.Apply(stepped=stepped, scope=scope):
                 began = time.monotonic()
-                skipped = self._step(stepped, scope)
+                try:
+                    skipped = self._step(stepped, scope)
+                except _Inseparable as error:
+                    return self._pulls.give_up_parts(error.args[0])
                 self.meter.optimized(time.monotonic() - began)
                 self._cadence.applied(len(stepped.payload), began, time.monotonic())
                 return skipped
@@ -641,7 +657,12 @@ class Engine:
             self._sealing.before_apply(touched)
         with self._state_reader.changing(self.notice.presses, touched):
             torn, self._torn = self._torn, True
-            result = self._apply(update)
+            try:
+                result = self._apply(update)
+            except Exception as error:
+                if partial and not (isinstance(error, SwarmfillError) or is_shortage(error)):
+                    raise _Inseparable(error) from error
+                raise
             self._torn = torn
         self._versioning.applied(stepped.step, touched)
         return result is SKIPPED

@@ -4,7 +4,7 @@ import torch
 from torch import nn
 
 from swarmfill.net.authority import throwaway_run
-from swarmfill.torch import Replica
+from swarmfill.torch import DiLoCo, Replica
 from swarmfill.transfer import Puller, Server
 from tests.torch.state.boxes import Box
 from tests.torch.support import replicated
@@ -29,3 +29,16 @@ def test_a_repair_leaves_buffers_statistics_and_seeded_objects(tmp_path):
         assert replicated(member) == replicated(donor) and member.copy_seeded() == own
         puller.pull(member)
         assert member.copy_seeded() == donor.copy_seeded()
+
+
+def test_what_a_load_writes_is_not_the_programs_choice(configs):
+    def training():
+        model = nn.Sequential(*(nn.Linear(300, 300) for _ in range(4)), nn.BatchNorm1d(300))
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        counts = model[-1].num_batches_tracked
+        return DiLoCo(model, optimizer, inner_steps=2, after_load=lambda: counts.add_(1))
+
+    with training().found(configs[0]), training().standby(configs[1]) as standby:
+        engine = standby.core._engine
+        with engine._reseeder.waiting(engine._state):
+            assert not engine._reseeder.is_chosen

@@ -201,7 +201,7 @@ class Checker:
         self._world.trace(worker.name, f"repairs part {part}")
         right, block = run.states.get(worker.step), worker.state[part]
         as_before = model.root_of((block,)) == worker.seals.damage()[part]
-        if right and block != right[part] and not (as_before or self.truth.excuses):
+        if right and block != right[part] and not (as_before or run.had(worker.step, part, block)):
             raise Violation(f"{worker.name} repaired part {part} from a wrong copy")
         worker.corrupt = not run.is_right(worker.step, worker.state)
 

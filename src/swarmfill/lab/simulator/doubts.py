@@ -58,4 +58,8 @@ def independent_votes(side: Side, other: Side) -> int:
     compared = max((each.matched for each in other), default=0)
     others = {each.name for each in other}
     repeats = {each for each in side if each.copied >= compared and each.donor not in others}
-    return len({each.donor if each in repeats else each.name for each in side})
+    donors = {each.name: each.donor for each in repeats}
+    sources = {each.name for each in side}
+    for _ in side:  # A copy of such a copy repeats the same member.
+        sources = {donors.get(name, name) for name in sources}
+    return len(sources)

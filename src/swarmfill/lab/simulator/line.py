@@ -57,6 +57,7 @@ class Line:
     is_local = True
     """It is looked at only if the two addresses have one host."""
     warm_rate = 0.0
+    heard_bytes = 0
 
     def __init__(
         self, world: Environment, joiner: str, lane: Lane, address: str, on_news: Callable[[], None]

@@ -72,7 +72,7 @@ class Target:
         self._guesses = world.chance.random() < 0.5
         self._opened: Outline | None = None
         """Until its first sink is made."""
-        self._begun = False
+        self._begun, self.outline_bytes = False, 0
         self.hashes: dict[int, bytes] = {}
         self.hashed: model.Blocks = ()
         """What was compared with the group's state. A bit may have flipped since."""

@@ -64,6 +64,11 @@ class Run:
         """It is what the run would hold if no wrong state had ever won."""
         return any(self.meet((step, state), loser) for loser in self.losers[:1])
 
+    def had(self, step: int, part: int, block: int) -> bool:
+        """Whether a state that was the run's, until another won, has this block at that step."""
+        states = (self._advanced(*each, step) for each in self.losers if each[0] <= step)
+        return any(state and state[part] == block for state in states)
+
     def knows(self, step: int, state: model.Blocks) -> bool:
         return self.is_right(step, state) or self.has_lost(step, state)
 
@@ -86,11 +91,14 @@ class Run:
     def meet(self, *pair: tuple[int, model.Blocks]) -> bool:
         """Whether the run's updates lead from the earlier state to the later."""
         (step, state), (last, goal) = sorted(pair)
+        return self._advanced(step, state, last) == goal
+
+    def _advanced(self, step: int, state: model.Blocks, last: int) -> model.Blocks | None:
         for later in range(step + 1, last + 1):
             if later not in self.payloads:
-                return False
+                return None
             state = model.applied(self.job, state, self.payloads[later])
-        return state == goal
+        return state
 
 
 class Excuse(NamedTuple):

@@ -5,12 +5,15 @@ Such a loop writes through `.data`, which leaves no other trace, and undoes it b
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import torch
 
+from swarmfill.bulk import blocks
 from swarmfill.errors import UnsupportedValue
-from swarmfill.torch.memory import HostViews, held
+from swarmfill.state.store import Range
+from swarmfill.torch.memory import HostViews, held, on_host
+from swarmfill.transfer.store import HostStore
 
 _PARAMS, _VALUES, _MIDDLE_BYTES = 4, 16, 64
 
@@ -24,6 +27,7 @@ class Sentinel:
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         params = [t for t in tensors if t.requires_grad and t.is_cpu and t.itemsize > 1]
         places = {at * (len(params) - 1) // (_PARAMS - 1) for at in range(_PARAMS)}
+        self._all = params
         self._dense = [param for param in params if param.is_contiguous()]
         self._params = [params[at] for at in places if params and params[at].numel()]
         self._params += [param for param in params if not param.is_contiguous()]
@@ -32,6 +36,20 @@ class Sentinel:
     def swapped(self) -> bool:
         """From any thread."""
         return self._take() != self._sample
+
+    def watch(self) -> Callable[[], bool]:
+        """Hashes all of the parameters, since a swap of a few rows may touch no sample."""
+        digest = self._digest()
+        return lambda: self._digest() != digest
+
+    def _digest(self) -> list[bytes] | None:
+        try:
+            buffers = HostViews(list(map(on_host, self._all))).buffers
+        except UnsupportedValue:
+            return []
+        size = sum(map(len, buffers))
+        scan = HostStore(buffers).scan([Range(range(len(buffers)), 0, size)]) if size else None
+        return scan.run(blocks.thread_count(size)) if scan else []
 
     def _take(self) -> list[bytes]:
         try:

@@ -38,6 +38,7 @@ class TensorCapture:
         """Its owner may put a way here that reuses those of earlier steps."""
         self.swapped: Callable[[], bool] = bool
         """And one that tells when the tensors hold other values for a while."""
+        self.watch: Callable[[], Callable[[], bool]] = lambda: bool
         self.attached: Callable[[], Sequence[bytes]] = tuple
         self._lock = threading.Lock()
         self._done: tuple[Description, list[torch.Tensor]] | None = None

@@ -153,7 +153,8 @@ class TorchState:
         self._last = TensorCapture(lambda: read()[0], pack, self._devices)
         self._last.views = self._views.views
         self._last.attached = lambda: self.attached
-        self._last.swapped = Sentinel(self.tensors.values()).swapped
+        sentinel = Sentinel(self.tensors.values())
+        self._last.swapped, self._last.watch = sentinel.swapped, sentinel.watch
         return self._last
 
     def load(self, description: Description) -> Load:

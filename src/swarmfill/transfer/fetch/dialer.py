@@ -38,7 +38,8 @@ class Dialer:
         """
 
         async def begin() -> None:
-            self._warming = asyncio.create_task(self._warm(list(addresses), on_sized))
+            first = list(addresses[: wire.MAX_NEIGHBORS])
+            self._warming = asyncio.create_task(self._warm(first, on_sized))
             asyncio.get_running_loop().call_later(WARM_S, self._hang_up)
 
         self.background.run(begin())

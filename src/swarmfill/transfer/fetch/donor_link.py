@@ -71,6 +71,10 @@ class DonorLink:
         return self._inflow.counters
 
     @property
+    def heard_bytes(self) -> int:
+        return self._link.received_bytes if self._link else 0
+
+    @property
     def is_sound(self) -> bool:
         """Whether the link is worth reusing. If a host or stream is gone, a new one is quicker."""
         if not self._link:

@@ -51,6 +51,11 @@ _BLACK_HOLE = (
     "compare the hosts' MTU with its own, or set net.ipv4.tcp_mtu_probing=1 on the members"
 )
 _STARVED = ". This process did not get to run for much of that time, so its host is overloaded"
+_DESCRIBE_RATE = 20e6
+"""The bytes a second at which even a busy member makes a description."""
+_FLOWING_BYTES, _STALLED_S, _TRICKLE_S = 16 << 10, 2.0, 10.0
+"""A description is on its way while so many bytes come in that time. If it then takes long, a
+second member is asked all the same, since the slow link may be the first one's."""
 _sinks = itertools.count(1)
 
 
@@ -83,6 +88,9 @@ class Target(Protocol):
 
     hashes: dict[int, bytes]
     """The hashes of each part group's blocks, as of when its root was last taken."""
+
+    outline_bytes: int
+    """After `guess`: roughly what a donor has to send before any shard."""
 
     def guess(self, whole: bool) -> Shape | None:
         """The shape of the state as it is now, which is likely to be the group's."""
@@ -148,6 +156,9 @@ class Join:
         self._sink_number, self._sink = 0, cast("Sink | None", None)
         self._describe: wire.Describe | None = None
         self._describers: dict[Member, float] = {}
+        self._flows: dict[Member, tuple[int, float]] = {}
+        """For each describer: what had come from it when its bytes were last seen to flow."""
+        self._describe_s = 0.05
         self._outline: Outline | None = None
         self._unfit: set[str] = set()
         """The names of those who do not have the ledger's layout."""
@@ -244,6 +255,7 @@ class Join:
         began = self.now
         while not self._outline:
             yield from self._wait()
+            began = max([began, *(at for _, at in self._flows.values())])
             if self.now - began > FIRST_ANSWER_S:
                 raise self._refusal(f"no member had a step to give within {FIRST_ANSWER_S:.0f} s")
         return (yield from self._replace_if_ruined(self._outline))
@@ -274,6 +286,13 @@ class Join:
     def _want_outline(self, describe: wire.Describe) -> None:
         if describe != self._describe:
             self._describe, self._describers, self._outline = describe, {}, None
+            self._flows = {}
+
+    def _guess(self, whole: bool) -> Task[Shape | None]:
+        usual_s, self._describe_s = self._describe_s, NEIGHBOR_WAIT_S
+        shape = yield from outside(lambda: self._target.guess(whole))
+        self._describe_s = usual_s + self._target.outline_bytes / _DESCRIBE_RATE
+        return shape
 
     def _pin(self, run: bytes, step: int, size_bytes: int) -> Task[None]:
         roster = self.roster
@@ -382,14 +401,23 @@ class Join:
         if not self._describe or self._outline:
             return
         asked = [(m, at) for m, at in self._describers.items() if not m.failure]
-        if all(self.now - at > 0.05 + 3 * member.line.rtt_s for member, at in asked):
+        for member, (before, _) in self._flows.items():
+            if member.line.heard_bytes - before > _FLOWING_BYTES:
+                self._flows[member] = member.line.heard_bytes, self.now
+        if all(self._is_late(member, at, len(asked)) for member, at in asked):
             members = (m for m in self.roster.members.values() if m.greeted and m.promising)
             fresh = [m for m in members if m not in self._describers and self._may_describe(m)]
             fresh.sort(key=lambda each: each.line.rtt_s)
             passed = -math.inf in self._describers.values()
             for member in fresh if passed else fresh[:1]:
                 self._describers[member] = self.now
+                self._flows[member] = member.line.heard_bytes, -math.inf
                 member.line.send(self._describe)
+
+    def _is_late(self, describer: Member, asked_at: float, asked: int) -> bool:
+        flows = self.now - self._flows[describer][1] < _STALLED_S
+        wait_s = _TRICKLE_S * asked**2 if flows else self._describe_s + 3 * describer.line.rtt_s
+        return self.now - asked_at > wait_s
 
     def _open_streams(self) -> None:
         """Dials streams to the donors that can help before the pull ends.

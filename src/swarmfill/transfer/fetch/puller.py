@@ -14,6 +14,7 @@ from swarmfill.bulk import streams
 from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch, Misloaded
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
+from swarmfill.state import condition
 from swarmfill.state.layout import Description, State
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import root_of
@@ -190,6 +191,7 @@ class Puller:
 
         Raises `JoinRefused`, `LayoutMismatch` or `CredentialsError`. With `recheck` it hashes the
         state once more as the program sees it, and raises `NotReproducible` if that differs.
+        `found` refuses a state that was written to and has not passed that check.
         With `keeps_seeded` it loads only the replicated state.
         """
         target = StateTarget(state := state_of(state), keeps_seeded)
@@ -203,10 +205,14 @@ class Puller:
             raise
         finally:
             self.end()
+            if recheck and drive.join.changed:
+                condition.note_failed_join(state)
             if self._state_reader and drive.join.roster.peers:
                 self._state_reader.withdraw()
-        if recheck and root_of(state.capture()) != pulled.root:
-            raise Misloaded(f"it has another hash than step {pulled.step}")
+        if recheck:
+            if root_of(state.capture()) != pulled.root:
+                raise Misloaded(f"it has another hash than step {pulled.step}")
+            condition.note_whole(state)
         self._terms = self._terms._replace(run=pulled.run)
         return pulled
 
@@ -302,8 +308,8 @@ class Puller:
 
 def _checked(neighbors: Sequence[str]) -> tuple[str, ...]:
     unique = tuple(dict.fromkeys(neighbors))
-    if not 0 < len(unique) <= wire.MAX_NEIGHBORS:
-        raise ConfigError(f"Give from 1 to {wire.MAX_NEIGHBORS} neighbors to pull from.")
+    if not unique:
+        raise ConfigError("Give one or more neighbors to pull from.")
     for each in unique:
         addresses.parse(each)
     return unique

@@ -84,12 +84,15 @@ class StateTarget:
         """The part groups that the streams of a pull in parts write where they lie."""
         self._due: frozenset[int] | None = frozenset()
         """The part groups that the coming update writes. None for all."""
+        self.outline_bytes = 0
         self.hashes: dict[int, bytes] = {}
 
     def guess(self, whole: bool) -> Shape | None:
         prepare = getattr(self._state, "prepare", None)
         self._guessed = tensors = tuple((prepare() if prepare else None) or ())
         division = divided(tensors, None if whole else self._parts) if tensors else None
+        self.outline_bytes = len(getattr(self._state, "copy_seeded", bytes)())
+        self.outline_bytes += division.part_groups[COMMON].nbytes if division else 0
         return division.shape if division and not division.obstacle else None
 
     def open(self, outline: Outline | None, whole: bool) -> Shape:

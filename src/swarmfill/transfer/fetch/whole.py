@@ -39,6 +39,9 @@ _HICCUPS = 2
 """After a trial that was passed, this many slow ones in a row may be a short outage."""
 _TRICKLE_S = 120.0
 _OFFER_S, _STUCK_S = 0.05, 0.2
+ABSENCE_S = 20.0
+"""A pull whose caller is busy or hung for so long gives its donors' room to the others who want it.
+The time doubles whenever that happens, so that slow work is done in the end."""
 
 
 class Whole(Join):
@@ -68,13 +71,14 @@ class Whole(Join):
         self._trial = math.inf, 0
         """Since when a stay's pace is being timed, and the bytes that were left then."""
         self._hiccups_left = 0
+        self._attended_at, self._absence_s = now, ABSENCE_S
         self._trickles, self._landing = 0, (now, -1, 0)
         """When a block last landed in a stay, and the bytes then left and then read."""
 
     def pull(self, reuse: bool) -> Task[Pulled]:
         """With `reuse`, blocks that the state has already are not fetched."""
         self._reuse = self._cover.compares = reuse
-        yield from outside(lambda: self._target.guess(True))  # While the first dials are out.
+        yield from self._guess(True)  # While the first dials are out.
         while True:
             choice = yield from self._choose()
             self._layouts.add(choice.shape.layout)
@@ -88,6 +92,13 @@ class Whole(Join):
                 if pulled:
                     return pulled
                 self._let_go()
+
+    def _wait(self) -> Task[None]:
+        self._attended_at = math.inf
+        try:
+            yield from super()._wait()
+        finally:
+            self._attended_at = self.now
 
     def _choose(self) -> Task[Choice]:
         cover, began, since, was = self._cover, self.now, self.now, 0.0
@@ -384,11 +395,23 @@ class Whole(Join):
         training = not all(each.stopped for each in self.roster.credits.values())
         return training and sum(join.reservations(shards, donors, True).values()) >= shards
 
+    def _make_way(self) -> None:
+        """The ticks go on while the caller's thread hangs, so the donors cannot tell."""
+        members = self.roster.open
+        idle_s = self.now - max(self._attended_at, self._came_at)
+        if idle_s > self._absence_s and any(m.opened and m.opened.joiners > 1 for m in members):
+            self._planner, self._absence_s = None, 2 * self._absence_s
+            for member in members:
+                member.line.send(wire.Order(0, b""))
+            log.warning("This pull has not run for %.0f s, and makes way for another.", idle_s)
+            raise Restart("it made way for another pull")
+
     def _review(self) -> None:
         super()._review()
         choice, planner, members = self._choice, self._planner, self.roster.open
         if not (choice and planner):
             return
+        self._make_way()
         late = all(each.position.step < choice.step for each in members if each.position)
         if late and self.now > choice.overdue_at:
             raise Restart(f"step {choice.step} did not come")

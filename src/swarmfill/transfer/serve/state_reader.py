@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from swarmfill import headroom, shortage
-from swarmfill.state.layout import Capture
+from swarmfill.state.layout import Capture, watch
 from swarmfill.state.parts import Parts
 from swarmfill.transfer.division import runs_of
 from swarmfill.transfer.serve import ipc, shared
@@ -70,6 +70,8 @@ class StateReader:
         self._snapshot_room_bytes = 0
         self._warned_of: tuple[int, ...] = ()
         self._lock, self._queue = threading.Condition(), ReadQueue()
+        self.is_lent = False
+        """The program is running, and may put other values in the state for a while."""
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
         self._publications = self._interruptions = 0
@@ -107,13 +109,14 @@ class StateReader:
             saved = {reader.step: runs_of(each.saved) for reader, each, _ in self._snapshots()}
         facts = time.monotonic(), self._apply_s, versions, saved if self._guard else None
         published = ipc.Published(step, lacking, *facts)
+        is_altered = self._while_lent(watch(capture) if lacking is None else bool)
         shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            reader = StepReader(step, capture, self._layouts, versions, self._guard)
+            reader = StepReader(step, capture, self._layouts, versions, self._guard, is_altered)
             queue.open(Window(reader, versions, lacking, layout or versions.layout))
             self._lock.notify_all()
 
@@ -164,6 +167,10 @@ class StateReader:
             thread.join()
         self._layouts.close()
         self._channel.close()
+
+    def _while_lent(self, is_altered: Callable[[], bool]) -> Callable[[], bool]:
+        """A change that outlasts the program's turn is damage. It is shown, and so outvoted."""
+        return lambda: self.is_lent and is_altered()
 
     def _end_window(
         self, next_step: int, gives_up: _GivesUp = _never, writes: frozenset[int] | None = None

@@ -142,8 +142,9 @@ class StepReader:
         layouts: Layouts,
         versions: Versions = UNVERSIONED,
         guard: Guard | None = None,
+        is_altered: Callable[[], bool] = bool,
     ) -> None:
-        self._guard = guard
+        self._guard, self._is_altered = guard, is_altered
         self.step, self.capture, self._layouts, self._versions = step, capture, layouts, versions
         self._lock = threading.Lock()
         self._store: Store | None = None
@@ -255,7 +256,7 @@ class StepReader:
     def answer(self, read: ipc.Read) -> None:
         whole = self.layout.whole
         if not isinstance(read, ipc.Describe):
-            roots = self._unswapped(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
+            roots = self._unaltered(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
             sealed = self._attest()
             self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots, b"", sealed))
         elif read.piece is not None:
@@ -289,7 +290,8 @@ class StepReader:
                 with self._scanning(hashing.scan, first, yields):
                     return hashing.run()
 
-            if not (roots := self._unswapped(read)):
+            careful = self._unaltered if division is self.layout.whole else self._unswapped
+            if not (roots := careful(read)):
                 return False
             self._require_sound(None)
         arrangement = arrangement_of(self.capture)
@@ -345,6 +347,19 @@ class StepReader:
             found = read()
             if self._ending or not is_swapped(self.capture):
                 return found
+
+    def _unaltered(self, read: Callable[[], T]) -> T:
+        """Like `_unswapped`, but exact, for the roots that a checkpoint's bytes must match."""
+        wait_s = _LOOK_AGAIN_S
+        while True:
+            was_altered, found = self._is_altered(), self._unswapped(read)
+            if not (was_altered or self._is_altered()):
+                return found
+            if self._ending:
+                return read()
+            until, wait_s = time.monotonic() + wait_s, min(2 * wait_s, 1.0)
+            while not self._ending and time.monotonic() < until:
+                time.sleep(_LOOK_AGAIN_S)
 
     def _send(self, message: ipc.ToDonor) -> None:
         shared.send(self._layouts.channel, message)

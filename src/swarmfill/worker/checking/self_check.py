@@ -84,8 +84,11 @@ class SelfCheck:
     # What happens to the state.
 
     def lend(self) -> None:
-        """The program has been running, and may have changed the state."""
-        self._lent = True
+        """The program has been running, and may have changed the state.
+
+        A change that was found before it first ran stays damage.
+        """
+        self._lent |= not self.changed
 
     def loaded(self) -> None:
         """Notes that a load has replaced the state."""
@@ -133,6 +136,11 @@ class SelfCheck:
         """Seals the state after a load. With `parts_only`, only a guarded state is sealed."""
         if not self.is_sealed and (sealed := (yield effects.Seal(parts_only))):
             self._take_seal(sealed)
+
+    def seal_first(self) -> _Flow[None]:
+        """Takes a founder's first root before anybody can copy the state, whatever that costs."""
+        yield from self.hash()
+        self._early = True
 
     def inspect(self) -> _Flow[None]:
         sealed: effects.Sealed = yield effects.Inspect()

@@ -16,6 +16,7 @@ from swarmfill.net import forks, listener, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.premapping import Reserve
 from swarmfill.transfer.fetch.dialer import Dialer
+from swarmfill.transfer.wire import MAX_NEIGHBORS
 from swarmfill.worker.sidecar import port
 from swarmfill.worker.sidecar.launcher import Launcher
 
@@ -97,7 +98,7 @@ def own_port(config: Config) -> Iterator[listener.Listener]:
 def _dial_at_once(config: Config, credentials: Credentials) -> Dialer:
     """The first round trip then passes while the worker does the rest of its start."""
     dialer = dialer_for(config, credentials)
-    dialer.background.call(lambda: list(map(dialer.dial, config.neighbors)))
+    dialer.background.call(lambda: list(map(dialer.dial, config.neighbors[:MAX_NEIGHBORS])))
     return dialer
 
 

@@ -11,7 +11,7 @@ from swarmfill.transfer import Progress, Puller
 from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.fetch.puller import Drive, OnPinned
-from swarmfill.transfer.fetch.rolling import Rolling
+from swarmfill.transfer.fetch.rolling import Rolling, Unrollable
 from swarmfill.transfer.fetch.setbacks import Setbacks
 from swarmfill.transfer.fetch.spare import SpareTarget
 from swarmfill.worker import effects
@@ -129,6 +129,10 @@ class Pulls:
         drive, self._rolling = self._rolling, None
         if drive:
             drive.close()
+
+    def give_up_parts(self, error: Exception) -> effects.Spoiled:
+        """`apply` has raised on some of the parts, so it may read others than it declares."""
+        return self._spoiled(Unrollable(f"`apply` on some of the parts raised {error!r}"))
 
     def _spoiled(self, restart: Restart) -> effects.Spoiled:
         self.end()

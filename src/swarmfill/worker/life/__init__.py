@@ -45,9 +45,15 @@ class Life(LifeState):
         if self.check.parts:
             roots = Table().after(self.step, self.check.root, (), self.check.parts)
             found = msgspec.structs.replace(found, roots=roots)
+        # While it waits for the others, which may take minutes, no program can change the state.
+        waits = found.size > 1 and not self.check.parts
+        if waits:
+            yield from self.check.seal_first()
         yield effects.Tell(msgspec.structs.replace(found, wait_s=self.founding_wait_s))
         yield effects.Publish(self.step)
         yield from self._following.until(lambda: bool(self.standing and self.standing.started))
+        if waits:
+            yield from self.check.hash(fresh=True)
 
     def join(self, standby: bool = False) -> Flow[None]:
         return self._joining.join(standby)

@@ -61,7 +61,8 @@ class Following:
                         Copy(news.run, life.step),
                     )
                     life.verification.founded(life.step)
-                    life.check.restart()
+                    if life.run is not None:  # A founder has taken its root already.
+                        life.check.restart()
                     life.scrubbing = Scrubbing(life.verification)
                 if life.standing_by and life.standing and life.standing.needed and not news.needed:
                     # Another standby was quicker, and would be left as the only right member.
@@ -126,6 +127,8 @@ class Following:
             raise JoinRefused("every member has left the run", state_changed=True)
         if not life.standing_by:
             raise WorkerClosed(ended)
+        if not life.is_verified:  # Its repair must give up, so that the old copy is put back.
+            raise JoinRefused("every member has left the run")
         log.warning("%s `pull` and `recover` can use this copy until it is stopped.", ended)
         life.stalled, kinds = ended, (events.Standing, events.Behind)
         while not any(isinstance(news, kinds) and news.run != life.run for news in life.news):
@@ -143,6 +146,8 @@ class Following:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
         skipped = yield effects.Apply(stepped, scope)
+        if isinstance(skipped, effects.Spoiled):
+            raise Reload(skipped.reason)
         if stepped.contributors:
             life.verification.idle_since = None
             life.trained_step = life.trained_step if skipped else stepped.step

@@ -87,7 +87,7 @@ class Joining:
     def pull(self, trouble: Reload | None) -> Flow[None]:
         life = self._life
         life.require_run()
-        standing = life.latest_standing
+        trouble, standing = life.heed_recovery() or trouble, life.latest_standing
         life.is_verified, life.verified_step, life.standing = False, None, None
         life.forget_news()
         life.is_cleared, life.custody.offered = False, None
@@ -119,6 +119,9 @@ class Joining:
             if behind := next((n for n in life.news if isinstance(n, events.Behind)), None):
                 raise life.fall_behind(behind)
             life.news += yield effects.Receive(None)
+            life.require_run()
+        if recovered := life.heed_recovery():
+            raise recovered
         life.forget_news()
 
     def _pull_in_parts(self) -> Flow[None]:

@@ -13,7 +13,7 @@ from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.life.auditing import Auditing
 from swarmfill.worker.life.joining import Joining
-from swarmfill.worker.life.state import Flow, LifeState, Reload
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
 
 log = logging.getLogger(__package__)
 
@@ -86,6 +86,9 @@ class Repairing:
         yield effects.Tell(follow)
         while True:
             batch = yield effects.Receive(None)
+            if any(isinstance(news, events.Standing) and _ends(news, life.run) for news in batch):
+                life.news += batch
+                raise JoinRefused("the run that it stood aside from has ended")
             life.news += (news for news in batch if isinstance(news, effects.Promoted))
             for news in batch:
                 is_following |= isinstance(news, events.Standing)
@@ -136,4 +139,25 @@ class Repairing:
         life.check.restart()
         life.forget_news()
         yield effects.Rejoin(life.run or b"", life.step, sources)
+        yield from self._require_chosen_state()
         yield from self._auditing.report_root()
+
+    def _require_chosen_state(self) -> Flow[None]:
+        """A copy that differs from the state that the run was recovered from has no vote in it."""
+        life = self._life
+
+        def is_answered() -> bool:
+            return any(isinstance(news, events.Standing | events.Behind) for news in life.news)
+
+        yield from life.listen(is_answered, (yield effects.Clock()) + PATIENCE_S)
+        standings = (news for news in life.news if isinstance(news, events.Standing))
+        chosen = next((each.logged for each in standings if each.step == life.step), b"")
+        if not chosen or life.check.damage or (yield from life.check.hash()) == chosen:
+            return
+        yield effects.Rescue(f"The run was recovered from another state of step {life.step}")
+        raise life.count_mismatch("its state is not the one that the run was recovered from")
+
+
+def _ends(standing: events.Standing, run: bytes | None) -> bool:
+    handed_over = standing.handover and standing.handover.stage is events.Stage.ENDED
+    return standing.run != run or bool(standing.split or handed_over)

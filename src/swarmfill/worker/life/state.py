@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from swarmfill.errors import HandedOver
 from swarmfill.group import events
@@ -56,6 +56,7 @@ class LifeState:
     ) -> None:
         self.step = 0
         self.run: bytes | None = None
+        self._former_runs: set[bytes | None] = set()
         self.standing: events.Standing | None = None
         self.stalled = ""
         self.pulls = 0
@@ -203,7 +204,26 @@ class LifeState:
         if self.run != behind.run:
             copy = self.custody.offered
             reload.replayable = bool(copy and behind.recovered_step == copy.step)
-            # A recovered run may be at any step, and its operator has chosen whose state counts.
-            self.run, self.step = behind.run, copy.step if copy and reload.replayable else 0
-            self.verification.proven &= reload.replayable
+            self._move_to(behind.run, copy if reload.replayable else None)
         return reload
+
+    def is_of_a_new_run(self, news: object) -> bool:
+        known = self.run, *self._former_runs
+        return isinstance(news, events.Standing | events.Behind) and news.run not in known
+
+    def heed_recovery(self) -> Reload | None:
+        """Moves to the run that the unread news names, as a pull must before it drops that news.
+
+        Donors refuse a pull of any other run than theirs.
+        """
+        if not (found := [*filter(self.is_of_a_new_run, self.news)]) or self.run is None:
+            return None
+        news = cast(events.Standing | events.Behind, found[-1])
+        self._move_to(news.run, None)
+        return Reload("the run was recovered", news if isinstance(news, events.Behind) else None)
+
+    def _move_to(self, run: bytes, replayed: Copy | None) -> None:
+        """A recovered run may be at any step, and its operator has chosen whose state counts."""
+        self._former_runs.add(self.run)
+        self.run, self.step = run, replayed.step if replayed else 0
+        self.verification.proven &= bool(replayed)

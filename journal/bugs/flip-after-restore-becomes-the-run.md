@@ -1,0 +1,24 @@
+# A bit that flipped between `restore` and `found` became the run's
+
+Subject: States. Rank 2. Fixed.
+
+**Found by.** An independent test of this journal's remarks, by a model.
+
+**How it showed.** A founder restored a checkpoint, and one bit of it flipped before `found`. Two joiners that had restored the same file were overwritten with the flipped value, and nothing was logged.
+
+**Cause.** A founder's state is right by definition, and nothing remembered what the checkpoint had held.
+
+**Fix.** `restore` records a hash and row and column parities of every 4 MiB of each float array, and `found` hashes again. Where a slice has changed, the parities name the only bit that could explain that. If undoing it gives the old hash, `found` raises `NotReproducible` with the array and the byte, and a restart restores the file again.
+
+| option | what is wrong with it |
+| --- | --- |
+| Refuse any change | Programs set a rate or a new head after a restore. |
+| Warn of any change | The run still trains on the flip. |
+| Let joiners with `reuse_state` outvote the founder | They would undo the founder's intended changes, and most joiners restore nothing. |
+| Undo the bit | If the program did mean it, that is a silent wrong answer. |
+
+Integers, booleans and arrays under 256 bytes are left out, since programs do change them by one bit. A flip there, or of several bits in one slice, [still passes for the program's change](flip-passes-for-the-programs-change.md).
+
+**Cost.** One more pass over the state in `restore` and one in `found`, and 0.04% of its size in between.
+
+**Tests.** `tests/state/test_parity.py`, `tests/worker/test_founding.py::test_a_bit_that_flips_after_a_restore_founds_no_run`

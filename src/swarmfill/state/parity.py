@@ -1,0 +1,113 @@
+"""Finds a bit that has flipped between a restore and the founding of a run from it.
+
+No other copy can outvote that bit, and the program may change the state in between, so a hash alone
+says nothing. Parities name the one bit that could explain a change, and the hash then proves it.
+"""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_128
+
+from swarmfill import shortage
+from swarmfill.errors import NotReproducible
+from swarmfill.state.layout import Capture, Tensor
+from swarmfill.state.store import Range, own_store
+
+T = TypeVar("T")
+_Bytes = NDArray[np.uint8]
+_Slice = tuple[Tensor, int]
+"""A tensor, and the offset of up to `_SLICE_BYTES` of it."""
+
+_SLICE_BYTES, _ROW_BYTES, _THREADS = 4 << 20, 4096, 8
+_LEAST_BYTES = 256
+"""A program may well change just one bit of a smaller array, as when it halves a rate."""
+
+
+class _Summary(NamedTuple):
+    """Of bytes that are laid out in rows of 64-bit words."""
+
+    digest: bytes
+    word: int
+    """The XOR of all the words."""
+    rows: bytes
+    columns: bytes
+    """For each row and each column, the XOR of its bytes."""
+
+
+_restored: dict[_Slice, _Summary] = {}
+
+
+def note_restored(capture: Capture) -> None:
+    _restored.clear()
+    _restored.update(_over_slices(capture, lambda _, data: _summary(data)))
+
+
+def require_unflipped(capture: Capture) -> None:
+    """Raises `NotReproducible` if a slice is as it was last restored but for exactly one bit."""
+    flips = _over_slices(capture, _flipped_byte) if _restored else {}
+    for (tensor, start), byte in flips.items():
+        if byte is not None:
+            raise NotReproducible(
+                f"Cannot found a run: one bit of {tensor.name!r}, in byte {start + byte:,}, has "
+                "flipped since the checkpoint was restored. Restore it again. If that happens "
+                "often, this machine's memory is faulty."
+            )
+    _restored.clear()
+
+
+def _flipped_byte(where: _Slice, data: _Bytes) -> int | None:
+    if not (then := _restored.get(where)) or xxh3_128(data.data).digest() == then.digest:
+        return None
+    now = _summary(data)
+    rows, columns = _differing(then.rows, now.rows), _differing(then.columns, now.columns)
+    if (len(rows), len(columns), (then.word ^ now.word).bit_count()) != (1, 1, 1):
+        return None
+    within, bit = divmod((then.word ^ now.word).bit_length() - 1, 8)
+    byte, undone = rows[0] * _ROW_BYTES + columns[0] * 8 + within, data.copy()
+    undone[byte : byte + 1] ^= 1 << bit
+    return byte if xxh3_128(undone.data).digest() == then.digest else None
+
+
+def _differing(ours: bytes, theirs: bytes) -> list[int]:
+    return [at for at, (a, b) in enumerate(zip(ours, theirs, strict=True)) if a != b]
+
+
+def _summary(data: _Bytes) -> _Summary:
+    padding = -len(data) % _ROW_BYTES
+    padded = np.concatenate((data, np.zeros(padding, np.uint8))) if padding else data
+    words, xor = padded.view("<u8").reshape(-1, _ROW_BYTES // 8), np.bitwise_xor.reduce
+    rows, columns = xor(words, 1), xor(words, 0)
+    folded = (xor(each.view(np.uint8).reshape(-1, 8), 1).tobytes() for each in (rows, columns))
+    return _Summary(xxh3_128(data.data).digest(), int(xor(rows)), *folded)
+
+
+def _over_slices(capture: Capture, work: Callable[[_Slice, _Bytes], T]) -> dict[_Slice, T]:
+    """Only floats are looked at, since a count or a mask often changes by one bit."""
+    tensors, store, turn = capture.describe().tensors, own_store(capture), threading.Lock()
+    buffers = () if store else capture.buffers()
+
+    def read(place: int, start: int) -> tuple[_Slice, T]:
+        size = min(_SLICE_BYTES, tensors[place].nbytes - start)
+        with turn:  # A read may need a window of a device's memory, or a copy of a strided array.
+            data = memoryview(bytearray(size)) if store else buffers[place].cast("B")[start:][:size]
+            if store:
+                store.scan([Range((place,), start, size)], [data]).run(1)
+        return (where := (tensors[place], start)), work(where, np.frombuffer(data, np.uint8))
+
+    slices = [
+        (place, start)
+        for place, tensor in enumerate(tensors)
+        if "float" in tensor.dtype and tensor.nbytes >= _LEAST_BYTES
+        for start in range(0, tensor.nbytes, _SLICE_BYTES)
+    ]
+    with shortage.Pool(_THREADS, "swarmfill-parity") as pool:
+        shares = pool.map(
+            lambda at: [read(*each) for each in slices[at::_THREADS]], range(_THREADS)
+        )
+        return dict(pair for share in shares for pair in share)

@@ -1,0 +1,132 @@
+"""Open bugs and limits of states, joins and repairs. Each test asserts what should happen."""
+
+import pytest
+
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.story import play
+from swarmfill.lab.simulator.violation import Violation
+from tests.lab.simulator.staging import (
+    LAB,
+    at_rest,
+    between_audits,
+    contributors,
+    flip,
+    flip_at,
+    flip_in_apply,
+    gaps_s,
+    group,
+    hosts,
+    keeps_its_first_state,
+    listen,
+    next_step,
+    run_briskly_until,
+    take_steps,
+    unsealed,
+    view,
+)
+from tests.lab.simulator.swarms import Refill
+
+
+def known(reason, strict=True):
+    return pytest.mark.xfail(reason=reason, raises=(AssertionError, Violation), strict=strict)
+
+
+@known("A large state is compared a little at each step.")
+def test_no_gradient_counts_after_a_bit_flips_in_a_large_state():
+    world = between_audits("aaa")
+    at_rest(world)
+    flip(world, "w1")
+    step = view(world).step
+    take_steps(world, 2)
+    assert "w1" not in contributors(world, step + 1)
+
+
+@known("The roots are those of a misbuilt standby.")
+def test_a_flip_inside_the_only_members_apply_is_repaired_from_its_standby():
+    world = group("a")
+    world.join(Host("spare"), standby=True)
+    take_steps(world, 8)
+    flip_in_apply(world, "w0")
+    world.timeline.run(10)
+    assert world.live() and keeps_its_first_state(world)
+
+
+@known("It looks like the program's own change.")
+def test_a_lone_worker_does_not_train_on_a_flipped_bit():
+    at_rest(world := group("a"))
+    flip(world, "w0")
+    world.timeline.run(5)
+    assert not any(each.training for each in world.live()) or keeps_its_first_state(world)
+
+
+@known("The leader sees what it would see if the seniors had died.")
+def test_juniors_of_another_program_take_no_step_while_two_seniors_are_paused():
+    at_rest(world := group("aaaaa"))
+    step, (*seniors, c, d, e) = view(world).step, view(world).proven_members
+    for name in (c, d, e):
+        world.workers[name].differs_at = step + 1
+    for name in seniors:
+        world.pause(name, 30)
+    world.timeline.run(20)
+    assert view(world).step <= step + 1
+
+
+@known("No second member answers in time.")
+def test_a_join_through_one_flipped_member_does_not_return_its_state():
+    at_rest(world := between_audits(LAB, part_bytes=(1 << 17,) * 2))
+    flip(world, "w0")
+    joiner = world.join(Host("out"), ["w0"])
+    for name in ("w1", "w2"):
+        world.pause(name, 8, trainer_only=True)
+    run_briskly_until(world, lambda: joiner.life.is_verified)
+    assert joiner.state == world.workers["w1"].state or joiner.life.verification.disputes
+
+
+@known("A small state has one root, so neither knows which of its parts is sound.")
+def test_a_pair_repairs_flips_in_different_parts_of_a_small_state():
+    take_steps(world := group("aa", part_bytes=(1 << 17,) * 2), 4)
+    at_rest(world)
+    said = listen(world)
+    flip_at(world, "w0", 1)
+    flip_at(world, "w1", 2)
+    world.timeline.run(5)
+    assert not said("fails")
+
+
+@known("The hung senior and the flipped member could be the run's program.")
+def test_a_flip_in_a_large_state_beside_a_hung_senior_stops_steps_for_under_three_seconds():
+    take_steps(world := group("aaaa", **unsealed()), 4)
+    next_step(world)
+    steps = len(world.checker.step_times)
+    world.pause(view(world).proven_members[0], 30, trainer_only=True)
+    world.timeline.run(0.05)
+    flip(world, view(world).proven_members[1])
+    take_steps(world, 3)
+    assert max(gaps_s(world, steps - 1)) < 3
+
+
+@known("It knows no address of the group.")
+def test_a_standby_finds_a_group_that_was_replaced_while_it_was_paused():
+    world = group("a")
+    standby = world.join(Host("spare"), standby=True)
+    take_steps(world, 4)
+    world.pause("spare", 30)
+    world.timeline.run(15)
+    world.join(*hosts("a", 1))
+    take_steps(world, 8)
+    world.leave("w0")
+    world.timeline.run(60)
+    assert standby.step >= view(world).step - 2
+
+
+@known("It waits for parts that later joiners are to fetch.", strict=False)
+def test_a_joiner_is_not_slowed_by_those_that_come_after_it():
+    play(1500014832)
+
+
+@known("The first failure may be a flipped bit, so it pulls in parts once more.")
+def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
+    refill = Refill(monkeypatch, 1, claim="", part_bytes=(1 << 18,) * 3, separable=False)
+    said = listen(refill.world)
+    refill.finish()
+    assert len(said("gives up its pull")) <= 1
