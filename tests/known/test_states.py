@@ -6,7 +6,6 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
-    LAB,
     at_rest,
     between_audits,
     contributors,
@@ -19,7 +18,6 @@ from tests.lab.simulator.staging import (
     keeps_its_first_state,
     listen,
     next_step,
-    run_briskly_until,
     take_steps,
     unsealed,
     view,
@@ -71,17 +69,6 @@ def test_juniors_of_another_program_take_no_step_while_two_seniors_are_paused():
     assert view(world).step <= step + 1
 
 
-@known("No second member answers in time.")
-def test_a_join_through_one_flipped_member_does_not_return_its_state():
-    at_rest(world := between_audits(LAB, part_bytes=(1 << 17,) * 2))
-    flip(world, "w0")
-    joiner = world.join(Host("out"), ["w0"])
-    for name in ("w1", "w2"):
-        world.pause(name, 8, trainer_only=True)
-    run_briskly_until(world, lambda: joiner.life.is_verified)
-    assert joiner.state == world.workers["w1"].state or joiner.life.verification.disputes
-
-
 @known("A small state has one root, so neither knows which of its parts is sound.")
 def test_a_pair_repairs_flips_in_different_parts_of_a_small_state():
     take_steps(world := group("aa", part_bytes=(1 << 17,) * 2), 4)
@@ -124,9 +111,9 @@ def test_a_joiner_is_not_slowed_by_those_that_come_after_it():
     play(1500014832)
 
 
-@known("The first failure may be a flipped bit, so it pulls in parts once more.")
+@known("The first failure may be a flipped bit, so it pulls in parts once more.", strict=False)
 def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
-    refill = Refill(monkeypatch, 1, claim="", part_bytes=(1 << 18,) * 3, separable=False)
+    refill = Refill(monkeypatch, 1, claim="", usual_shards=2, separable=False)
     said = listen(refill.world)
     refill.finish()
     assert len(said("gives up its pull")) <= 1

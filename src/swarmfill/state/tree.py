@@ -121,7 +121,7 @@ class Tree:
                 root.release()
 
     def copy_seeded(self) -> bytes:
-        return codec.encode(self._capture_seeded())
+        return codec.encode({"seeded": self._capture_seeded()})
 
     def has_seeded_nan(self, read: Callable[[], bytes]) -> bool:
         """In an array of the seeded state that `read` gives. Malformed bytes are left to `load`."""
@@ -458,6 +458,8 @@ def _read(data: bytes) -> tuple[Placement | None, Any]:
             return None, None
         case {"placement": bytes(said), "seeded": seeded}:
             return Placement.decode(said), seeded
+        case {"seeded": seeded, **rest} if not rest:
+            return None, seeded
         case (values, contents):
             return None, (values, contents, None)
     raise ProtocolError("malformed seeded state")

@@ -46,7 +46,7 @@ def require_length(name: str, size_bytes: int, reduction: events.Reduction) -> i
     if reduction == "gather":
         raise ConfigError(f"A gather has no `{name}`, since each member may give any size.")
     unit_bytes = events.UNIT_BYTES[reduction]
-    if require_whole(name, size_bytes, 1, 1 << 56) % unit_bytes:
+    if require_whole(name, size_bytes, 1, shortage.memory_bytes()) % unit_bytes:
         raise ConfigError(f"`{name}` is in bytes, and {size_bytes} is no multiple of {unit_bytes}.")
     return int(size_bytes)
 
@@ -114,7 +114,7 @@ def _without_note(
             return events.Contribute(step, weight, b"", events.Flaw.NONFINITE, len(payload))
     # A paused commit may send it again after the program has reused its memory.
     is_copy = reduction != "gather" and len(payload) >= events.STRIPED_BYTES
-    values = cast(bytes, payload) if is_copy else bytes(payload)
+    values = cast(bytes, payload) if is_copy else shortage.patiently(payload.tobytes)
     return events.Contribute(step, weight, values, peak=peak)
 
 

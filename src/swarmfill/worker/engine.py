@@ -48,7 +48,7 @@ from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.account import JoinAccount
 from swarmfill.worker.joining.pullers import Pullers
 from swarmfill.worker.joining.pulls import Pulls
-from swarmfill.worker.joining.reseeding import Reseedable, Reseeder
+from swarmfill.worker.joining.reseeding import Live, Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.saving import handover, rescue, starts
@@ -675,8 +675,7 @@ class Engine:
         else:
             self._reseeder.close()
         self._state_reader.publish(step, served, versions=versions)
-        # A holder has no seeded state of its own to save.
-        self._saver.publish(step, capture if self.life.trains else served)
+        self._saver.publish(step, served if self.life.standing_by else Live(self._state, capture))
         self._published_step, self._repairing = step, False
         if self._sealing and not self._sealing.seals.damaged:
             self.rescue.note_repaired()

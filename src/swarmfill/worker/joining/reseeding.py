@@ -9,8 +9,9 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
@@ -61,6 +62,32 @@ class _Reseeded:
         own = self._capture.describe()
         seeded = self._state.merge_seeded(own.seeded, self._theirs)
         return msgspec.structs.replace(own, seeded=seeded)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._capture, name)
+
+
+class Live:
+    """A member's capture, whose seeded state the program may have changed since it was taken."""
+
+    def __init__(self, state: State, capture: Capture) -> None:
+        self._state, self._capture = state, capture
+        self._thread = threading.current_thread()
+
+    def with_present_seeded(self) -> Description:
+        """Another thread could read it in the middle of a change, unless the state keeps a copy."""
+        state, own = self._state, self.describe()
+        is_safe = self._thread is threading.current_thread() or hasattr(state, "keep_seeded")
+        if not (is_safe and isinstance(state, Reseedable) and hasattr(state, "without_seeded")):
+            return own
+        seeded = state.merge_seeded(own.seeded, state.copy_seeded())
+        return msgspec.structs.replace(own, seeded=seeded)
+
+    def describe(self) -> Description:
+        return self._capture.describe()
+
+    def buffers(self) -> Sequence[memoryview]:
+        return self._capture.buffers()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._capture, name)

@@ -17,7 +17,7 @@ from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
 
 log = logging.getLogger(__package__)
 
-_ASIDE_S, _MOST_ASIDE_S = 5.0, 60.0
+_ASIDE_S, _MOST_ASIDE_S = 5.0, 10.0
 """The first and the longest pause between two tests of a slow link. It doubles each time."""
 _TEST_BACKLOG_BYTES = 128 << 20
 _STANDS_ASIDE = (
