@@ -10,6 +10,7 @@ Apart from that, a drain did not wait for a trainer that was evaluating, so with
 **Cause.** Commits bring the syncs about, so sending the last round takes a round of empty ones. They were subtracted only at a handover's restore, by the highest step that any worker had when it began to drain.
 
 **Fix.** The state records the last step at which anybody had a batch, and a restore goes no further. It also counts a drain's commits, which `worker.step` and the schedulers leave out.
+Under plain DiLoCo, whose drain added a whole round for each empty one, a drain's rounds count only the steps that were taken.
 Without a sampler, a drain waits for a busy trainer's work until its time is over.
 
 Within a run, `worker.step` still counts the commits after the data's end.

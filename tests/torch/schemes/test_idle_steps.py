@@ -1,4 +1,4 @@
-"""The commits by which a streaming run only sends its last round are no steps of its schedule."""
+"""The commits by which a run only sends its last round are no steps of its schedule."""
 
 import threading
 
@@ -6,19 +6,17 @@ import pytest
 import torch
 
 import swarmfill
-from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from tests.torch.schemes.streaming import PATIENCE_S
 from tests.torch.support import together
 
 
 class Job:
-    def __init__(self, **options):
+    def __init__(self, scheme=StreamingDiLoCo, **options):
         self.model = torch.nn.Linear(64, 8)
         optimizer = torch.optim.SGD(self.model.parameters(), 0.01)
         self.scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, 400)
-        self.replica = StreamingDiLoCo(
-            self.model, optimizer, self.scheduler, inner_steps=8, **options
-        )
+        self.replica = scheme(self.model, optimizer, self.scheduler, inner_steps=8, **options)
 
     def step(self, worker):
         self.model(torch.ones(64)).sum().backward()
@@ -55,6 +53,23 @@ def test_a_drain_that_is_called_off_has_added_no_steps(configs, tmp_path):
         assert job.scheduler.last_epoch == 13
         path = worker.save(tmp_path / "saved")
     assert Job(parts=4).resumes_at(configs[0], path) == 13
+
+
+def test_a_plain_drain_adds_no_steps_and_waits_for_the_work_of_a_busy_trainer(configs):
+    jobs, back, end = [Job(DiLoCo), Job(DiLoCo)], threading.Event(), threading.Barrier(2)
+
+    def loop(index, worker):
+        while worker.step < 10 + index:
+            jobs[index].step(worker)
+        end.wait(PATIENCE_S)
+        early = [] if index else [jobs[0].drain_step() for _ in range(3)]
+        back.wait(PATIENCE_S) if index else back.set()
+        while not jobs[index].drain_step():
+            pass
+        return any(early), worker.step, jobs[index].model.bias.tolist()
+
+    first, second = together(configs, [job.replica for job in jobs], loop)
+    assert first == second and first[:2] == (False, 10)
 
 
 def test_nor_has_one_during_which_a_worker_joins(configs, tmp_path):

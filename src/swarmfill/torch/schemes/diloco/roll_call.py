@@ -44,6 +44,12 @@ class Answer(NamedTuple):
     """It has no offer because its training was not finite."""
     report: Report = Report()
     claim: Claim = Claim()
+    taken: int = 0
+    """The steps of this round that its offer comes after."""
+    draining: bool = False
+    """Its trainer has cut the round short, because of a handover."""
+    pending: bool = False
+    """It has work to send that no sampler would deal again."""
 
 
 def length(steps: int, inner_steps: int) -> int:

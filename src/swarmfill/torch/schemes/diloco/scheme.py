@@ -126,7 +126,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
         """Guards the master weights and the vector, which the trainer and sync thread share."""
-        self._idle = self._failed = False
+        self._idle = self._failed = self._is_work_unsent = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
         self._began_at = 0
@@ -191,6 +191,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if used := self._step_inner(core, loss, self._idle):
             self._moves, self._mark = self._moves + moves, max(self._mark, mark)
             self._weight, self._used = self._weight + weight, self._used + 1
+            self._sync_thread.pending = not self.sampler
             if loss is not None and math.isfinite(loss):
                 self._losses += weight * loss
                 self._losses_weight += weight
@@ -205,8 +206,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _drain_step(self, thread: PlainSyncThread) -> tuple[Commit, bool]:
         """Ends the round at once. After that round, every trainer knows of the handover."""
-        is_in_time, self._done = not thread.over, self._length - 1
-        return self._finish_step(thread, used=False), is_in_time
+        is_in_time = not thread.over
+        commit = self._finish_step(thread, used=False, draining=True)
+        return commit, is_in_time and not self._is_work_unsent
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -280,7 +282,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self, update: Update, answers: Mapping[str, Answer], screening: Screening
     ) -> None:
         tally = self._tally
-        self._tally = _Tally(tally.rounds + 1, tally.steps + length(tally.steps, self._inner_steps))
+        steps = length(tally.steps, self._inner_steps)
+        if any(each.draining for each in answers.values()):
+            steps = max(each.taken for each in answers.values())
+        self._tally = _Tally(tally.rounds + 1, tally.steps + steps)
+        self._is_work_unsent = any(a.pending and not a.claim.offer for a in answers.values())
         excused = {
             name for name in update.declared if name in answers and not answers[name].spoiled
         }
@@ -400,12 +406,18 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         else:
             self._next_round(thread)
 
-    def _finish_step(self, thread: PlainSyncThread, used: bool, resting: bool = False) -> Commit:
+    def _finish_step(
+        self, thread: PlainSyncThread, used: bool, resting: bool = False, draining: bool = False
+    ) -> Commit:
         self._inner.zero_grad()
         self.state.keep_seeded()
         self._done, self._held = self._done + 1, None
-        left = 0 if self._borrower.full else self._length - self._done
-        if end := thread.reach(left, resting, self._offer):
+        left = 0 if draining or self._borrower.full else self._length - self._done
+
+        def offer() -> Offer:
+            return self._offer()._replace(taken=self._done - draining, draining=draining)
+
+        if end := thread.reach(left, resting, offer):
             reloaded = self._next_round(thread)
             return Commit(self._step, used and end.used, end.contributors, reloaded)
         self._step, self._share = self._step + 1, thread.share
@@ -450,7 +462,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._length = length(round.steps, self._inner_steps)
             self._losses = self._losses_weight = 0.0
             if not kept:
-                self._used, self._moves, self._weight = 0, 0, 0.0
+                self._used, self._moves, self._weight, thread.pending = 0, 0, 0.0, False
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
             self._wind(self._step)

@@ -46,6 +46,9 @@ class Offer(NamedTuple):
     """See `Claim`."""
     muted: bool = False
     clipped_to: float = 0.0
+    taken: int = 0
+    draining: bool = False
+    """See `Answer`."""
 
 
 class End(NamedTuple):
@@ -87,6 +90,8 @@ class PlainSyncThread(SyncThread):
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
         self._renew = False
+        self.pending = False
+        """See `Answer`. The trainer sets it."""
 
     @property
     def _length(self) -> int:
@@ -255,6 +260,9 @@ class PlainSyncThread(SyncThread):
                     clipped_to=offer.clipped_to,
                 ),
                 resting=self._resting,
+                taken=offer.taken,
+                draining=offer.draining,
+                pending=self.pending,
                 weight=offer.weight * memory.discount(*who),
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
