@@ -10,6 +10,6 @@ Subject: States. Rank 1. Fixed.
 
 **Fix.** A member's repair loads only the replicated state, and so does that of a standby whose program has set its seeded state. A tree and the PyTorch adapter take the seeded state out of the donor's description, so nothing is written to it. Every rank of a worker keeps its own. The inner schedulers' positions still come from the donor, since they belong to the group's step. A `State` of the program's own is given its own seeded bytes back in `finish`.
 
-Loading the worker's last captured copy was not enough for the DiLoCos, whose copy is as old as the last sync.
+Loading the worker's last captured copy was not enough for the DiLoCos, whose copy is as old as the last inner step.
 
 **Tests.** `tests/worker/test_repair_in_place.py`, `tests/torch/state/test_own_seeded.py`

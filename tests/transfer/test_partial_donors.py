@@ -1,4 +1,4 @@
-"""A donor whose state is not whole copies only the shards that it has."""
+"""What a state reader gives its donor while the state is not whole, or changes its layout."""
 
 import contextlib
 import socket
@@ -34,3 +34,15 @@ def test_an_order_from_before_a_repair_gets_no_shard_that_is_lacking(shard, same
         versions = Versions(made.layout if same_layout else b"another", (5, 5))
         reader.publish(5, tree.capture(), ((1, 3),), versions)
         assert type(next_of(donor, ipc.Copied | ipc.Missed)) is answer
+
+
+def test_a_new_layout_of_the_same_size_takes_no_second_pool():
+    donor, channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    state, made = make_state(), []
+    with donor, contextlib.closing(StateReader(channel, 6_000_000)) as reader:
+        for step in (1, 2):
+            with reader.changing():
+                state["arrays"][0] = state["arrays"][0][:-1]
+            reader.publish(step, Tree(state).capture())
+            made.append(next_of(donor, ipc.PoolMade))
+    assert made[0].layout != made[1].layout and made[0].pool == made[1].pool

@@ -46,7 +46,7 @@ def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_wait
         save(rig, members, blank(STATE))
     assert ("training waits for this checkpoint" in caplog.text) == waits
     for member in members:
-        assert resident_bytes(member.server.state_reader._layouts.latest._memory) < SIZE // 5
+        assert resident_bytes(member.server.state_reader._layouts.latest.pool._memory) < SIZE // 5
 
 
 @pytest.mark.parametrize("slow", [False, True])

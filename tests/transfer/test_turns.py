@@ -84,7 +84,7 @@ def test_a_second_copy_is_made_only_for_a_later_joiner_and_is_given_back(rig, mo
         later.append(pull(rig, "j1", [member]))
 
     assert (pull(rig, "j0", [member], on_pinned=meanwhile).step, later[0].step) == (5, 6)
-    memory, made = member.server.state_reader._layouts.latest._memory, member.pool.made
+    memory, made = member.server.state_reader._layouts.latest.pool._memory, member.pool.made
     wait_until(lambda: resident_bytes(memory) == made.usual * made.slot_bytes)
 
 

@@ -1,7 +1,5 @@
 """A worker that is pulling hears that its run has been recovered, or has ended."""
 
-import pytest
-
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.rolling import rolling_group
@@ -63,7 +61,6 @@ def test_a_standby_puts_its_copy_back_when_every_member_leaves_during_its_repair
     assert standby.sidecar.donor.held and keeps_its_first_state(world)
 
 
-@pytest.mark.xfail(reason="It keeps its seat.", strict=False)
 def test_a_leader_that_cannot_pull_does_not_keep_the_audits_from_deciding():
     """The only other proven member has changed, so it vouches for no pull until it is outvoted."""
     world = group([Host("w0"), Host("w1", compute_s=0.05), Host("w2", compute_s=1.5)])

@@ -21,6 +21,7 @@ LEAVE_S = 5.0
 _LINGERING_S = 1.0
 _ADMISSION_S = 0.6
 """A leaver waits this long for an admission that it had asked for, to undo it."""
+_UNDECIDED_STEPS = 5
 
 
 class Requester:
@@ -39,6 +40,8 @@ class Requester:
         self._asked_step = -1
         """Since which step nothing but payloads has stood in the way of its leave."""
         self._taken_at = self._lingered_at = 0.0
+        self._decided_step = 0
+        """The last step at which no audit result can have been waiting for this member's repair."""
         self._requested: tuple[object, float] = (None, 0.0)
 
     @property
@@ -81,7 +84,13 @@ class Requester:
         result."""
         context, waited_for = self._context, self._stalls.current.cause == "jury"
         has_say = context.ranked or context.me.name in context.view.proven_members
-        return waited_for and self._trainer.repairing and has_say and not context.root_report
+        view, report = context.view, context.root_report
+        if not (self._trainer.repairing and has_say and view.audited):
+            self._decided_step = view.step
+        # Steps may also go on with no result, for want of its root, and then nobody is proven.
+        since = max(self._decided_step, view.roots.step, report.step if report else 0)
+        blocks = (waited_for and not report) or view.step > since + _UNDECIDED_STEPS
+        return blocks and self._trainer.repairing and has_say
 
     def poll(self, replica: LogReplica, follower: Follower) -> None:
         context, kind, source = self._context, self._request_kind(), follower.source

@@ -29,6 +29,11 @@ class Sizes(NamedTuple):
     spare: int
     most: int
 
+    def serve_for(self, wanted: Sizes) -> bool:
+        """Whether a pool of these sizes has the room, and not much more."""
+        roomy = all(own >= each for own, each in zip(self, wanted, strict=True))
+        return roomy and self.slot_bytes == wanted.slot_bytes and self.usual <= wanted.usual + 1
+
     def within(self, size_bytes: float) -> Sizes:
         """Caps the sizes, since the pool maps `most` slots at once, and `ulimit -v` counts that."""
         most = max(1, int(min(self.most, size_bytes / self.slot_bytes)))

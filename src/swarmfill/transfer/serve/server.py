@@ -186,10 +186,8 @@ class ShardServer:
                 self._claims, self._told_at = claims, 0.0
             case ipc.Withdrawn():
                 self.withdraw("it has withdrawn its state")
-            case ipc.PoolMade() if memory is not None:
-                for session in self.sessions:
-                    session.drifted = bool(session.opened)
-                self.orders.pool, self._told_at = ShardPool(message, memory), 0.0
+            case ipc.PoolMade():
+                self._take_pool(message, memory)
             case ipc.Resized() if (pool := self.orders.pool) and pool.made.pool == message.pool:
                 pool.resized(message.slots)
             case ipc.Copied():
@@ -202,6 +200,16 @@ class ShardServer:
                 self._inquiries.hear(message, bytes(memory or b""))
                 if isinstance(message, ipc.Missed):
                     self.orders.missed(message)
+
+    def _take_pool(self, made: ipc.PoolMade, memory: memoryview | None) -> None:
+        """With no memory, the last layout's pool goes on."""
+        for session in self.sessions:
+            session.drifted = bool(session.opened)
+        if memory is not None:
+            self.orders.pool = ShardPool(made, memory)
+        elif self.orders.pool:
+            self.orders.pool.made = made
+        self._told_at = 0.0
 
     def _unreadable(self, message: ipc.Unreadable) -> None:
         """Damage ends only the sessions that need a whole state."""

@@ -226,7 +226,9 @@ class StateReader:
         if not window.reader.begin_snapshot():
             return
         if self._budget_bytes is not None:
-            self._snapshot_room_bytes = max(self._budget_bytes - window.reader.layout.pool_bytes, 0)
+            self._snapshot_room_bytes = max(
+                self._budget_bytes - window.reader.layout.pool.size_bytes, 0
+            )
         elif not self._queue.snapshots:
             self._snapshot_room_bytes = headroom.free_memory_bytes() // 2
         self._queue.snapshots[window.reader.step] = window

@@ -65,8 +65,9 @@ class Layout:
         on_device: bool,
         parts: Parts | None,
         budget_bytes: int | None,
+        earlier: Layout | None = None,
     ) -> None:
-        self.tensors, self.serial = tensors, next(self._serials)
+        self.tensors = tensors
         self.whole = divided(tensors, None)
         parted = divided(tensors, parts) if parts else None
         obstacle = parted.obstacle if parted else "the group declares no parts"
@@ -76,26 +77,37 @@ class Layout:
         shards = max(len(each.shape.sizes) for each in self.divisions.values())
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
         sizes = sizes.within(shared.spare_addresses())
-        self._slot_bytes = each = sizes.slot_bytes
         part_bytes = max(self.parted.shape.part_group_bytes[1:], default=0) if self.parted else 0
         groups = parted.part_groups if parted and not on_device else ()
         own_bytes = sum(each.nbytes for each in groups if parts and parts.apart & {*each.parts})
+        # Joiners keep an old pool alive, so a new one for every layout would multiply the budget.
+        kept = earlier.pool if earlier and earlier.pool.sizes.serve_for(sizes) else None
+        serial, sizes = (kept.serial, kept.sizes) if kept else (next(self._serials), sizes)
         made = ipc.PoolMade(
-            self.serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes, own_bytes
+            serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes, own_bytes
         )
-        memory, serial = shared.share(channel, made, sizes.most * each), self.serial
+        if kept:
+            shared.send(channel, made)
+        self.pool: _Pool = kept or _Pool(channel, made, sizes)
+
+
+class _Pool:
+    def __init__(self, channel: socket.socket, made: ipc.PoolMade, sizes: pool.Sizes) -> None:
+        self.serial, self.sizes, each = made.pool, sizes, sizes.slot_bytes
+        memory = shared.share(channel, made, sizes.most * each)
         self._memory = memoryview(memory)
         self.pages = shared.Pages(
-            memory, lambda size: shared.send(channel, ipc.Resized(serial, size // each))
+            memory, lambda size: shared.send(channel, ipc.Resized(made.pool, size // each))
         )
         self.resize(sizes.usual)
 
     def resize(self, slots: int) -> None:
-        self.pool_bytes = slots * self._slot_bytes
-        self.pages.resize(self.pool_bytes)
+        self.size_bytes = slots * self.sizes.slot_bytes
+        self.pages.resize(self.size_bytes)
 
     def slot(self, number: int) -> memoryview:
-        return self._memory[number * self._slot_bytes : (number + 1) * self._slot_bytes]
+        each = self.sizes.slot_bytes
+        return self._memory[number * each : (number + 1) * each]
 
 
 class Layouts:
@@ -114,18 +126,20 @@ class Layouts:
         with self._lock:
             known = self.latest
             if not known or not (known.tensors is tensors or known.tensors == tensors):
-                self.close()
-                known = self.latest = self._make(tensors, bool(own_store(capture)))
+                self.latest = self._make(tensors, bool(own_store(capture)), earlier=known)
+                if known and known.pool is not self.latest.pool:
+                    known.pool.pages.close()
+                return self.latest
             return known
 
     def resize(self, request: ipc.Resize) -> None:
         with self._lock:
-            if self.latest and self.latest.serial == request.pool:
-                self.latest.resize(request.slots)
+            if self.latest and self.latest.pool.serial == request.pool:
+                self.latest.pool.resize(request.slots)
 
     def close(self) -> None:
         if self.latest:
-            self.latest.pages.close()
+            self.latest.pool.pages.close()
         self.latest = None
 
 
@@ -211,7 +225,7 @@ class StepReader:
         places = [each for each in places if each[0].serial not in failed]
         divisions = self.layout.divisions
         spans = [divisions[copy.layout].shard(copy.shards[at]) for copy, at in places]
-        slots = [self.layout.slot(copy.slots[at]) for copy, at in places]
+        slots = [self.layout.pool.slot(copy.slots[at]) for copy, at in places]
         most = blocks.thread_count(sum(size for *_, size in spans))
 
         def read() -> list[bytes] | None:
@@ -383,7 +397,7 @@ class StepReader:
         if not (division := self.layout.divisions.get(copy.layout)):
             return ipc.Missed(copy.serial, other_layout=True)
         owners = division.shape.owners
-        fits = copy.pool == self.layout.serial and max(copy.shards) < len(owners)
+        fits = copy.pool == self.layout.pool.serial and max(copy.shards) < len(owners)
         # Its part group decides what it may overlap.
         if fits and copy.layout == self._versions.layout:
             fits = all(owners[each] == copy.part_group for each in copy.shards)

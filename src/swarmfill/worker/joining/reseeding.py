@@ -74,14 +74,13 @@ class Live:
         self._state, self._capture = state, capture
         self._thread = threading.current_thread()
 
-    def with_present_seeded(self) -> Description:
+    def present_seeded(self) -> bytes:
         """Another thread could read it in the middle of a change, unless the state keeps a copy."""
-        state, own = self._state, self.describe()
+        state, own = self._state, self.describe().seeded
         is_safe = self._thread is threading.current_thread() or hasattr(state, "keep_seeded")
         if not (is_safe and isinstance(state, Reseedable) and hasattr(state, "without_seeded")):
             return own
-        seeded = state.merge_seeded(own.seeded, state.copy_seeded())
-        return msgspec.structs.replace(own, seeded=seeded)
+        return state.merge_seeded(own, state.copy_seeded())
 
     def describe(self) -> Description:
         return self._capture.describe()

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint import seeded
 from swarmfill.checkpoint.captures import read_tensors
 from swarmfill.checkpoint.draft import draft_at
 from swarmfill.checkpoint.file_format import Contents, order
@@ -205,4 +206,8 @@ class Saver:
         )
         when = self._unit, int(alive_at_s * 1000)
         contents = Contents(description, *held, *own, *when, descent=self._descent_of(run))
+        if present := getattr(capture, "present_seeded", None):
+            contents = seeded.preferring(contents, present())
+        else:
+            contents = seeded.second_hand(contents, last)
         return dataclasses.replace(contents, descent=outliving(contents, last, not stalled))

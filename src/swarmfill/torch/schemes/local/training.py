@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import math
+import threading
 import time
 from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -47,6 +48,8 @@ class LocalState(TorchState):
     drains = True
     before_load: Callable[[], None] | None = None
     arrivals: Arrivals | None = None
+    keeper: threading.Thread | None = None
+    """The thread that runs the forward passes."""
     schedules = b""
     """Seeded: where the inner schedulers were lately."""
     in_step = False
@@ -68,6 +71,7 @@ class LocalState(TorchState):
         """Copies the seeded state between forward passes. A later GPU copy would queue behind
         one.
         """
+        self.keeper = threading.current_thread()
         self._kept = pytree.tree_map_only(torch.Tensor, torch.Tensor.cpu, self._read_seeded())
 
     def _copy_seeded(self) -> dict[str, Any]:
@@ -182,6 +186,8 @@ class LocalTraining(Scheme, Generic[S]):
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         """Saves a checkpoint, after any repair that the sync thread has under way."""
         with self._sync_thread.resting() if self._sync_thread else contextlib.nullcontext():
+            if threading.current_thread() is self.state.keeper:
+                self.state.keep_seeded()
             return core.save(path)
 
     def review_rescue(self, core: api.Worker) -> None:
