@@ -29,11 +29,16 @@ class Descent(msgspec.Struct, frozen=True, omit_defaults=True):
     """Empty for the first run of a line that is named after that run."""
     generation: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
     given_up: Annotated[tuple[Line, ...], msgspec.Meta(max_length=_MOST_GIVEN_UP)] = ()
+    seen_ms: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
+    """The latest time of any state that it is known to have given up, by that one's clock."""
+    source: Annotated[str, msgspec.Meta(max_length=40)] = ""
+    """The state that a person chose for it, as `label` gives it."""
 
 
 class Origin(msgspec.Struct, frozen=True):
     run: bytes
     descent: Descent = Descent()
+    time_ms: int = 0
 
 
 class OfRun(Protocol):
@@ -43,11 +48,14 @@ class OfRun(Protocol):
     def descent(self) -> Descent: ...
 
 
-class Position(OfRun, Protocol):
-    @property
-    def step(self) -> int: ...
+class Dated(OfRun, Protocol):
     @property
     def time_ms(self) -> int: ...
+
+
+class Position(Dated, Protocol):
+    @property
+    def step(self) -> int: ...
 
 
 def are_related(run: bytes, other: bytes) -> bool:
@@ -59,19 +67,25 @@ def line_of(state: OfRun) -> str:
     return state.descent.line or state.run[:8].hex()
 
 
+def label(run: bytes, step: int) -> str:
+    return f"{run[:8].hex()}-{step}"
+
+
 def continuing(parent: OfRun, seen: Iterable[OfRun] = ()) -> Descent:
     """For a run that goes on from `parent` by itself. It comes after all `seen` of that line."""
     line = line_of(parent)
     own = [each.descent for each in (parent, *seen) if line_of(each) == line]
     given_up = _last(other for each in own for other in each.given_up)
-    return Descent(line, max(each.generation for each in own) + 1, given_up)
+    generation, seen_ms = max(x.generation for x in own) + 1, max(x.seen_ms for x in own)
+    return Descent(line, generation, given_up, seen_ms, parent.descent.source)
 
 
-def choosing(parent: OfRun, seen: Iterable[OfRun] = ()) -> Descent:
+def choosing(parent: Dated, step: int, seen: Iterable[Dated] = ()) -> Descent:
     """For a run that a person starts from `parent`, in place of all related ones `seen`."""
     known = [each for each in (*seen, parent) if each.run and are_related(each.run, parent.run)]
     earlier = (line for each in known for line in each.descent.given_up)
-    return Descent(os.urandom(8).hex(), 0, _last((*earlier, *map(line_of, known))))
+    given_up, seen_ms = _last((*earlier, *map(line_of, known))), max(x.time_ms for x in known)
+    return Descent(os.urandom(8).hex(), 0, given_up, max(seen_ms, 0), label(parent.run, step))
 
 
 def outliving(own: Position, other: Position | None, trains: bool) -> Descent:
@@ -83,11 +97,12 @@ def outliving(own: Position, other: Position | None, trains: bool) -> Descent:
     ours = own.descent
     if not (other and own.run and other.run and are_related(own.run, other.run)):
         return ours
-    is_ahead = trains and own.step >= other.step and own.time_ms > other.time_ms
+    is_ahead = trains and _outlives(own, other)
     has_passed = is_ahead or own.run == other.run
     if line_of(own) == line_of(other):
         generation = max(ours.generation, other.descent.generation * has_passed)
-        return Descent(ours.line, generation, _last((*ours.given_up, *other.descent.given_up)))
+        given_up = _last((*ours.given_up, *other.descent.given_up))
+        return replace(ours, generation=generation, given_up=given_up)
     return replace(ours, given_up=_last((*ours.given_up, line_of(other)))) if has_passed else ours
 
 
@@ -106,16 +121,23 @@ def succeeds(one: OfRun, other: OfRun) -> bool | None:
 def is_later(one: Position, other: Position) -> bool:
     """Whether `one` may be taken in place of `other` without asking anybody.
 
-    False both ways if only a person can choose. A clock never makes a further step lose.
+    False both ways if only a person can choose, as when a run that was given up seems to have
+    trained on. A clock never makes a further step lose.
     """
-    if gives_up(one, other) or gives_up(other, one):
-        return bool(succeeds(one, other))
+    if gives_up(other, one):
+        return gives_up(one, other) and _outlives(one, other)
+    if gives_up(one, other):
+        return not _outlives(other, one)
     if one.step < other.step or succeeds(other, one):
         return False
     if line_of(one) == line_of(other):
         return one.step > other.step or bool(succeeds(one, other))
     may_have_gone_back = bool(other.descent.given_up) and are_related(one.run, other.run)
     return one.time_ms > other.time_ms and not may_have_gone_back
+
+
+def _outlives(one: Position, other: Position) -> bool:
+    return one.step > other.step and one.time_ms > max(other.time_ms, other.descent.seen_ms)
 
 
 def _last(lines: Iterable[str]) -> tuple[str, ...]:

@@ -30,7 +30,6 @@ class Run:
     parent: "Run | None"
     members: list = dataclasses.field(default_factory=list)
     has_stopped: bool = False
-    has_saved: bool = False
     replaces: tuple = ()
     """The runs that a person gave up for this one."""
 
@@ -89,7 +88,7 @@ class Job:
         run = self.run_of(name)
         with self.machines[name].acting():
             self._published(name, run).save(self.file(name), stalled=run.has_stopped)
-        run.has_saved = True
+        notes.note_saved(self.notes(name))
 
     def train(self, run):
         run.step += self.dice.randint(1, 40)
@@ -121,7 +120,6 @@ class Job:
                     (folder / notes.read(folder).file).unlink()
                     for path, data in before.items():
                         path.write_bytes(data)
-            run.has_saved |= fate == "saves"
         for name, fate in zip(names, fates, strict=False):
             if fate != "stays":
                 await self.stop(name, saves=False)
@@ -134,7 +132,10 @@ class Job:
         if names[0] in self.goes_back:
             run.replaces = tuple(self.runs.values())
         elif parent:
-            self._judge(parent, step)
+            chosen = [each for each in self.runs.values() if each.replaces][-1:]
+            if chosen and (chosen[0].parent, self._first_steps[chosen[0].run]) == (parent, step):
+                run.parent = chosen[0]  # That one was lost before it had saved.
+            self._judge(run.parent, step)
         self.goes_back.clear()
         self.runs[run.run] = run
         for name in names:
@@ -148,8 +149,12 @@ class Job:
         group = msgspec.structs.replace(status.group, run=run.run.hex())
         return msgspec.structs.replace(status, group=group)
 
+    @property
+    def given_up(self):
+        return {x for each in self.runs.values() for x in each.replaces}
+
     def _judge(self, parent, step):
-        given_up = {x for each in self.runs.values() if each.has_saved for x in each.replaces}
+        given_up = self.given_up
         if parent in given_up:
             self.violations.append(f"a run starts from step {step} of one that was given up")
         for path in sorted(self.folder.rglob("*.safetensors")):

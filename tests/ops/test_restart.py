@@ -98,7 +98,7 @@ def alone(run, tmp_path, monkeypatch):
         return outcome
 
     monkeypatch.setattr(restart.Waiter, "round", once)
-    monkeypatch.setattr(looking, "PATIENCE_S", 60)
+    monkeypatch.setattr(restart, "_PATIENCE_S", 60)
     config = run.config("a", address := free_address())
     return dataclasses.replace(config, listen=address, handover_folder=tmp_path)
 
@@ -146,7 +146,7 @@ def test_a_run_that_is_lost_just_after_a_handover_does_not_go_back_before_it(run
     (folder := notes.folder_of(alone, "a")).mkdir()
     with swarmfill.found({}, id, run.config("a"), step=9) as worker:
         worker.save(folder / "copy")
-    notes.begin(folder, notes.Note("copy", "ab", 9, "a", (), 1, 1, "mean", True, False))
+    notes.begin(folder, notes.Note("copy", "ab", 9, "a", (), 1, 1, "mean", True).spent())
     assert not swarmfill.should_restore(alone, run.file)
     with swarmfill.join({}, id, alone) as worker:
         assert worker.step == 9

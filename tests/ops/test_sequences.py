@@ -8,11 +8,13 @@ import contextlib
 import logging
 import os
 import random
+import re
 import shutil
 
 import pytest
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import notes
 from swarmfill.ops.recovering import descent_of_recovery
@@ -115,8 +117,6 @@ class Story(Job):
         self.start(name)
         await self.settles()
         assert not self.goes_back and self.live.replaces, "the operator's choice was dropped"
-        self.train(self.live)
-        self.save(name)
 
     async def recovers(self):
         """Only if no other run is live, and no handover has ended this one."""
@@ -142,21 +142,36 @@ class Story(Job):
         def all_train():
             return self.live and len(self.live.members) == len(self.names)
 
-        def must_choose():
-            return any("it did not know of the run" in each for each in self.said.messages[since:])
+        def question():
+            asked = (
+                x for x in self.said.messages[since:] if re.search("did not know|Nothing tells", x)
+            )
+            return next(asked, "")
 
-        for _ in self.names:
+        for _ in range(30):
             since = len(self.said.records)
-            await self.until(lambda: all_train() or must_choose(), 200)
-            if all_train() or not must_choose():
+            await self.until(lambda: all_train() or question(), 200)
+            if all_train() or not question():
                 break
-            name = self.said.messages[since:]
-            name = next(x for x in name if "did not know" in x).split(" on ")[1][0]
-            await self.stop(name, saves=False)
-            shutil.rmtree(self.notes(name), ignore_errors=True)
-            await asyncio.sleep(10)
-            self.start(name)
+            await self._answer(question())
         assert all_train(), "everybody is back, and there is no run"
+
+    async def _answer(self, question):
+        """A question is fair only after a force that was never used, or where a clock is wrong."""
+        if forced := re.search("force` on (.)", question):
+            await self.stop(forced[1], saves=False)
+            shutil.rmtree(self.notes(forced[1]), ignore_errors=True)
+        else:
+            assert len({each.skew_s for each in self.machines.values()}) > 1, question
+            for path in [*self.folder.rglob("*.safetensors")]:
+                saved = checkpoint.read(path, "judge")[0]
+                if (
+                    self.runs[saved.run] in self.given_up
+                    and str(path) in question.split(", and ")[0]
+                ):
+                    path.unlink()
+        await asyncio.sleep(10)
+        await self.starts(self.names)
 
     async def play(self):
         events = {

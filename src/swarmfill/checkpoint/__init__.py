@@ -50,7 +50,7 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
                 f"{path} was written to while it was restored. The state may be a mixture: do not "
                 "train on it. Restore it again once the writer has finished."
             )
-        _remember(found)
+        _remember(found, state)
         return contents.step
 
     return _using(locate(path), "restore", load)
@@ -76,17 +76,19 @@ class _Found(NamedTuple):
     named_at_s: float = 0.0
 
 
-def _remember(found: _Found) -> None:
+def _remember(found: _Found, state: State) -> None:
     """Going back to an earlier file must not undo the later ones' revocations. Each is signed."""
     own, runs, chosen_at_s = found.contents, dict[Origin, None](), found.named_at_s
     revocation.restored.update(own.revocations)
     for each in found.beside:
         revocation.restored.update(each.revocations)
-        runs[Origin(each.run, each.descent)] = None
+        runs[Origin(each.run, each.descent, each.time_ms)] = None
         if each.run == own.run and each.step > own.step:
             chosen_at_s = math.inf
     position = own.run, own.step, own.descent, own.time_ms
-    ancestry.note_held(ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True))
+    ancestry.note_held(
+        ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True), state
+    )
 
 
 def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:

@@ -77,7 +77,7 @@ class Holdings:
 
     def _handed_over(self, folder: Path) -> Iterator[Saved]:
         """The last handover's copy is the newest state until the next run has saved."""
-        note = notes.read(folder)
+        note = notes.read_final(folder)
         own = {folder / note.file} if note and note.file else set()
         for path in sorted({*folder.glob("????????-step-*.safetensors"), *own}):
             try:
@@ -87,6 +87,10 @@ class Holdings:
             except (OSError, ValueError) as error:
                 raise SwarmfillError(f"{path}: {error}. Mend it, or move it away.") from None
             force = note.force if note and path in own else None
+            # 22d16f27 marks a note only as no longer pending, and records no saves.
+            is_unsaved = note and (note.used or note.pending) and not notes.has_saved(folder)
+            is_last = is_unsaved or (note and note.pending and path in own)
+            state = state if is_last else replace(state, role="old copy")
             yield replace(state, descent=force.descent) if force else state
 
     def _of_file(self, path: Path, copy: Copy, role: Role, current: Copy | None = None) -> Saved:
@@ -123,4 +127,4 @@ def _is_past(state: Saved, current: Saved) -> bool:
     """It need not be listed, since the current checkpoint stands for it."""
     if not are_related(state.run, current.run):  # Somebody has started afresh.
         return state.time_ms < current.time_ms
-    return is_later(current, state) and not _has_flaw(current)
+    return state.role == "beside" and is_later(current, state) and not _has_flaw(current)

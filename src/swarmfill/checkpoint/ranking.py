@@ -14,7 +14,7 @@ from collections.abc import Iterable
 
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
-from swarmfill.descent import are_related, gives_up, succeeds
+from swarmfill.descent import are_related, is_later, succeeds
 
 CONFIRMED = 2
 """This many witnesses rule out a fault in one of them."""
@@ -111,7 +111,7 @@ def verdict(
 
     If `old` is damaged, the last whole one of the `others` shows whether `new` has gone bad.
     """
-    dispute = dispute or unrelated(new.contents.run, old) or _rivalry(new, old)
+    dispute = dispute or unrelated(new.contents.run, old)
     reason = dispute or (objection(new, old, doubt) if old else doubt)
     if not reason and (not old or new.spoiled(old)):
         related = (each for each in others if are_related(each.contents.run, new.contents.run))
@@ -146,13 +146,6 @@ def unrelated(run: bytes, old: Checkpoint | None) -> str:
     return f"it holds step {old.contents.step} of a run that this one does not continue"
 
 
-def _rivalry(new: Checkpoint, old: Checkpoint | None) -> str:
-    if not (old and gives_up(old.contents, new.contents) and gives_up(new.contents, old.contents)):
-        return ""
-    reason = f"it holds step {old.contents.step} of a run that was started in place of this one"
-    return reason if old.whole else ""
-
-
 def objection(new: Checkpoint, old: Checkpoint, doubt: str) -> str:
     """Why `old` should stay the current checkpoint, if it should."""
     reason = outranked(new, old, doubt)
@@ -164,7 +157,7 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
     ours, theirs = new.contents, old.contents
     if name := new.spoiled(old):
         reason = f"it is at step {theirs.step}, and {name!r} has gained NaN or infinity since"
-    elif theirs.step > ours.step and not gives_up(ours, theirs) and not old.spoiled(new, Worst.NAN):
+    elif theirs.step > ours.step and not is_later(ours, theirs) and not old.spoiled(new, Worst.NAN):
         whose = "this" if theirs.run == ours.run else "another"
         reason = f"it holds a later step, {theirs.step}, of {whose} run"
     elif theirs.step == ours.step and theirs.root != ours.root and old.confirmed > new.confirmed:

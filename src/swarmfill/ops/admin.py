@@ -94,8 +94,6 @@ class Admin:
             tasks.create_task(watch_expiry(self._credentials))
             tasks.create_task(twins.watch(self._credentials, self.status, self._config.neighbors))
             tasks.create_task(self._deposit_reports())
-            if folder := notes.folder_of(self._config, self._credentials.name):
-                tasks.create_task(handover.keep_note(folder, self._group))
             if address := self._config.metrics_address:
                 tasks.create_task(self._serve_metrics(address))
 
@@ -195,6 +193,9 @@ class Admin:
         if isinstance(request, wire.Share):
             return await self._revoker.answer(request, asker)
         if isinstance(request, wire.AskReports):
+            folder = notes.folder_of(self._config, self._credentials.name)
+            if folder and request.saved_run and request.saved_run == self._group.status().run:
+                await asyncio.to_thread(notes.note_saved, folder)
             return self._reports(request, asker)
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())

@@ -10,10 +10,13 @@ from msgspec.structs import replace
 
 from swarmfill.descent import (
     Descent,
+    OfRun,
+    Origin,
     are_related,
     continuing,
     gives_up,
     is_later,
+    label,
     line_of,
     succeeds,
 )
@@ -43,7 +46,7 @@ class Held(NamedTuple):
     @property
     def fitness(self) -> tuple[bool, bool, bool, int]:
         role = self.state.role
-        return self.by.can_found, role != "beside", role == "current", self.by.life
+        return self.by.can_found, role in ("current", "copy"), role == "current", self.by.life
 
 
 class Decision(NamedTuple):
@@ -75,10 +78,10 @@ def decide(answers: looking.Answers, own: Empty) -> Decision:
         return Decision(objections[0])
     if not (held := _pooled(waiters)):
         return Decision("nobody has a checkpoint, so the run has to be founded")
-    return _choose(held)
+    return _choose(held, _entered(waiters))
 
 
-def overtaking(group: GroupStatus, waiters: Iterable[Empty]) -> Held | None:
+def overtaking(group: GroupStatus, waiters: Sequence[Empty]) -> Held | None:
     """A saved state that a recovery from this stopped run would drop."""
     run = group.origin
     later = [
@@ -110,9 +113,24 @@ def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> str:
     return f"{address} holds step {group.step} of a stopped run, but {fact}. Restart that worker"
 
 
-def _pooled(waiters: Iterable[Empty]) -> list[Held]:
+def _entered(waiters: Iterable[Empty]) -> list[Origin]:
+    """The last run of each, which may not have lived to save. The latest choice comes first."""
+    runs = filter(None, (each.entered for each in waiters))
+    return sorted({*runs}, key=lambda each: (-len(each.descent.given_up), each.run))
+
+
+def _as_source(state: Saved, entered: Iterable[Origin]) -> Saved:
+    """The state from which a person began a line is that line's first."""
+    for run in entered:
+        if run.descent.source == label(state.run, state.step) and _displaces(run, state):
+            return replace(state, descent=replace(run.descent, generation=0))
+    return state
+
+
+def _pooled(waiters: Sequence[Empty]) -> list[Held]:
     """What any file says of its line, or any reader of a bucket's checkpoint, holds for all."""
-    held = [Held(each, state) for each in waiters for state in each.states]
+    entered = _entered(waiters)
+    held = [Held(each, _as_source(state, entered)) for each in waiters for state in each.states]
     flaws = {each.key: each.state.flaws for each in held if each.state.flaws}
     given_up = defaultdict[str, dict[str, None]](dict)
     for _, state in held:
@@ -125,11 +143,13 @@ def _pooled(waiters: Iterable[Empty]) -> list[Held]:
     return [*map(pooled, held)]
 
 
-def _choose(held: Sequence[Held]) -> Decision:
+def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
     usable = [each for each in held if not each.flaws.unusable]
     usable = [each for each in usable if not _is_ruined(each, usable)]
-    lines = {line_of(each.state): each.state for each in held}.values()
-    usable = [x for x in usable if not any(_displaces(line, x.state) for line in lines)]
+    known: dict[str, OfRun] = {line_of(each): each for each in entered}
+    known |= {line_of(state): state for _, state in held}
+    unsaved = [known[line] for line in known.keys() - {line_of(state) for _, state in usable}]
+    usable = [x for x in usable if not any(_displaces(line, x.state) for line in unsaved)]
     distinct = {(x.run, x.step, x.descent, x.time_ms): x for _, x in usable}.values()
     last = [x for x in usable if not any(is_later(each, x.state) for each in distinct)] or usable
     best = max(last, key=lambda each: _worth(each, last), default=None)
@@ -144,8 +164,8 @@ def _choose(held: Sequence[Held]) -> Decision:
     if not (best and chosen):
         bad = max(held, key=lambda each: (each.flaws != Flaws(), each.state.role == "current"))
         return Decision(
-            f"{bad}, which is damaged or has gained NaN, and no sound state is left that was not "
-            "given up. Move it away, and put a sound checkpoint in its place"
+            f"{bad}, but every saved state is damaged, has gained NaN, or was given up. Put a "
+            "better one in its place, or restore one by hand"
         )
     if rivals:
         return Decision(
@@ -165,12 +185,17 @@ def _choose(held: Sequence[Held]) -> Decision:
             f"{chosen}, which is newer than any sound current checkpoint. Put it in that one's "
             "place, or move it away"
         )
+    if chosen.state.role != "current" and any(x.state.role == "old copy" for x in last):
+        return Decision(
+            f"{chosen}, but the checkpoint that was saved after it is missing. Mount its volume or "
+            "put it back. To go back instead, restore by hand, or move the handover folders away"
+        )
     descent = continuing(best.state, (each.state for each in held))
     return Decision(f"{chosen.by.name} is to restore the run", chosen, descent)
 
 
-def _displaces(one: Saved, other: Saved) -> bool:
-    """Even a damaged file shows what was given up."""
+def _displaces(one: OfRun, other: Saved) -> bool:
+    """A line that has left no sound state still shows what was given up."""
     return gives_up(one, other) and not gives_up(other, one)
 
 

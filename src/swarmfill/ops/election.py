@@ -114,7 +114,16 @@ class Election:
         if group.run == note.run:  # A drain can end only while somebody trains.
             has_trainer = any(each.rank is not None for each in group.members)
             return note.is_provisional and not (group.handover and has_trainer)
+        if self._is_undone(group):
+            return False
         return continues(group, note) or note.is_provisional or not note.pending
+
+    def _is_undone(self, group: GroupStatus) -> bool:
+        """The operator has just told this worker to go back, and that run has not."""
+        force = self._voter.note.force
+        if not (force and force.undoes and force.is_fresh(time.time())):
+            return False
+        return group.descent.source != force.descent.source or force.covers(group.origin)
 
     def _use_up(self) -> Note | None:
         """The note is used up first, so that no restart of this worker can start a second run."""
@@ -138,6 +147,12 @@ class Election:
     def _rival(self, answers: looking.Answers) -> str:
         note, folder = self._voter.note, self._voter.folder
         for address, group in looking.groups_in(answers).items():
+            if continues(group, note) and self._is_undone(group):
+                return (
+                    f"this worker was to go back to step {note.step}, but {address} is in a run "
+                    "that has not. To go back, stop every other worker, and run `swarmfill "
+                    f"take-over --force` again. To keep that run, move {folder} away"
+                )
             if continues(group, note):
                 return f"the run has gone on, at {address}, but cannot be joined. See its status"
             is_other = group.run != note.run and looking.can_be_joined(group)
@@ -162,6 +177,11 @@ class Election:
                 "the run has gone on since the handover, and none of its members answers. If all "
                 "of them have stopped, restore its checkpoint. If it has none, or you give it up, "
                 "use `swarmfill take-over --force`, and start that worker within an hour"
+            )
+        if note.is_provisional:
+            return (
+                "this worker missed the end of a handover, and nobody who saved it answers. Start "
+                "the others. If all were lost before they had saved, restore a checkpoint"
             )
         if voter.stands:
             return (

@@ -5,23 +5,28 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import random
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from swarmfill.config import Config
-from swarmfill.descent import Origin
+from swarmfill.descent import Origin, label, line_of, succeeds
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.events import MAX_NAMED
+from swarmfill.group.events import MAX_NAMED, Outlived
 from swarmfill.group.io.service import GroupService
 from swarmfill.group.log.records import View
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import files
-from swarmfill.ops import notes
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import looking, notes, wire
 
 log = logging.getLogger(__name__)
 
-_LOOK_S = 1.0
+_LOOK_S, _ASK_S = 1.0, 5.0
 
 
 def prepare(config: Config, name: str, view: View, enlists: bool) -> None:
@@ -62,12 +67,16 @@ def enlist(folder: Path, view: View) -> None:
 
 def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:
     """A note of any other run is used up, and with it an operator's force."""
+    notes.note_run(folder, run)
     note = notes.read(folder)
     if note and note.is_provisional and not (is_draining and note.origin.run == run.run):
         notes.withdraw(folder)
         note = notes.read(folder)
     if note and note.origin.run != run.run:
         notes.update(folder, note.run, lambda note: replace(note.spent(), latest=run))
+        is_from_copy = run.descent.source == label(note.origin.run, note.step)
+        if is_from_copy and not run.descent.generation and note.latest != run:
+            notes.note_saved(folder, is_saved=False)
 
 
 async def keep_note(folder: Path, group: GroupService) -> None:
@@ -86,3 +95,31 @@ async def keep_note(folder: Path, group: GroupService) -> None:
             async with asyncio.timeout(_LOOK_S):
                 await group.has_news.wait()
         group.has_news.clear()
+
+
+async def watch_for_missed_end(
+    config: Config, credentials: Credentials, group: GroupService, tell: Callable[[Outlived], None]
+) -> None:
+    """All that hold the last record exit at once, so a latecomer sees only a lost majority."""
+    while True:
+        await asyncio.sleep(_ASK_S)
+        if not (own := group.status()).run or own.stall_cause not in STOPPED_FOR_GOOD:
+            continue
+        known = sorted({*config.neighbors, *(each.address for each in own.members)})
+        asked = random.sample(known, min(len(known), MAX_NAMED))
+        with contextlib.suppress(SwarmfillError):
+            _, answers = await looking.glance(asked, credentials, lambda _: False)
+            steps = [_handed_over_at(own, each) for each in answers.values()]
+            if (step := max(steps, default=-1)) >= own.step and group.status().run == own.run:
+                tell(Outlived(step))
+
+
+def _handed_over_at(own: GroupStatus, answer: looking.Answer) -> int:
+    """The step of a copy that makes this worker's own needless, or -1."""
+    if isinstance(answer, wire.Empty | wire.Candidate) and (ballot := answer.ballot):
+        return ballot.note.step if ballot.has_copy and ballot.note.run == own.run else -1
+    if not (isinstance(answer, wire.Status) and looking.can_be_joined(theirs := answer.group)):
+        return -1
+    goes_on = line_of(theirs.origin) == line_of(own.origin) and succeeds(theirs.origin, own.origin)
+    # A recovered run calls its survivors over by itself.
+    return theirs.first_step if goes_on and own.run not in theirs.formers else -1

@@ -18,7 +18,7 @@ from swarmfill.ops.notes import Note
 
 log = logging.getLogger(__name__)
 
-PATIENCE_S, _AT_ONCE = 5.0, 64
+PATIENCE_S, _AT_ONCE = 3.0, 64
 
 Answer = wire.Message | TurnedAway | None
 Answers = Mapping[str, Answer]
@@ -30,9 +30,13 @@ def can_be_joined(group: GroupStatus) -> bool:
     return bool(group.run) and not has_stopped
 
 
-async def ask(address: str, credentials: Credentials, question: wire.AskEmpty) -> Answer:
+async def ask(
+    address: str, credentials: Credentials, question: wire.AskEmpty, patience_s: float | None = None
+) -> Answer:
     try:
-        return await wire.ask(address, credentials, question, wire.Message, PATIENCE_S)
+        return await wire.ask(
+            address, credentials, question, wire.Message, patience_s or PATIENCE_S
+        )
     except SwarmfillError as error:
         log.debug("%s", error)
         return error if isinstance(error, TurnedAway) else None

@@ -22,7 +22,8 @@ from swarmfill.errors import ConfigError
 from swarmfill.group.events import Reduction
 from swarmfill.net import files
 
-_NOTE, _PROVISIONAL, _LOCK = "handover.json", "draining", "lock"
+_NOTE, _PROVISIONAL, _LOCK, _SAVED = "handover.json", "draining", "lock", "saved-since"
+_ENTERED = "entered"
 PROVISIONAL = -1
 """The `term` of a note that is written before the run has ended."""
 _FORCE_LASTS_S = 3600.0
@@ -144,6 +145,38 @@ def read(folder: Path) -> Note | None:
     """A provisional note has a file of its own, since its handover may never end."""
     provisional, note = _read(folder / _PROVISIONAL), _read(folder / _NOTE)
     return provisional if provisional and not (note and note.run == provisional.run) else note
+
+
+def read_final(folder: Path) -> Note | None:
+    return _read(folder / _NOTE)
+
+
+def note_saved(folder: Path | None, is_saved: bool = True) -> None:
+    """Whether a checkpoint has followed the folder's copy, which is then no longer the newest."""
+    with contextlib.suppress(OSError):  # The save itself has succeeded.
+        if folder and not is_saved:
+            (folder / _SAVED).unlink()
+        elif folder and (folder / _NOTE).exists() and not has_saved(folder):
+            files.write(folder / _SAVED, b"")
+
+
+def note_run(folder: Path, run: Origin) -> None:
+    """What a run has given up must be known even if that run is lost before it has saved."""
+    if not run.descent.given_up:
+        (folder / _ENTERED).unlink(missing_ok=True)
+    elif last_run(folder) != run:
+        folder.mkdir(parents=True, exist_ok=True)
+        files.write(folder / _ENTERED, msgspec.json.encode(run))
+
+
+def last_run(folder: Path) -> Origin | None:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode((folder / _ENTERED).read_bytes(), type=Origin)
+    return None
+
+
+def has_saved(folder: Path) -> bool:
+    return (folder / _SAVED).exists()
 
 
 def shared(config: Config) -> dict[Path, Note]:

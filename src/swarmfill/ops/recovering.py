@@ -27,7 +27,7 @@ async def descent_of_recovery(
     if not (later := overtaking(stopped, waiters)):
         return continuing(stopped.origin, states)
     if is_chosen:
-        return choosing(stopped.origin, states)
+        return choosing(stopped.origin, stopped.step, states)
     raise SwarmfillError(
         f"The survivors are at step {stopped.step}, but {later}, a later checkpoint. Restart them, "
         f"and the job goes on from that. To give it up instead, pass `--from {stopped.name}`. "

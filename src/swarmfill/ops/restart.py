@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Sequence
 import xxhash
 
 from swarmfill.config import Config
+from swarmfill.descent import Origin
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
@@ -30,7 +31,7 @@ log = logging.getLogger(__name__)
 
 _ROUND_S, _ROUND_S_EACH = 0.5, 0.05
 """Everybody asks everybody, so a longer list is asked less often."""
-_STORAGE_S = 5.0
+_PATIENCE_S = 5.0
 ENTER = Decision("there is a run to join, or a handover to go on from")
 
 ReadStates = Callable[[Sequence[str]], Awaitable[Sequence[Saved]]]
@@ -45,7 +46,9 @@ class Waiter:
         read_states: ReadStates,
         can_found: bool,
         voter: Voter | None = None,
+        entered: Origin | None = None,
     ) -> None:
+        self._entered = entered
         self._credentials, self._read, self._can_found = credentials, read_states, can_found
         self._addresses, self._voter = sorted({*config.neighbors}), voter
         self._life, self._claims, self._has_read = secrets.randbits(63), False, False
@@ -95,7 +98,8 @@ class Waiter:
         saved = next((each for each in self._states if each.role == "current"), None)
         others = tuple(each for each in self._states if each is not saved)
         own = self._credentials.name, self._life, neighbors, saved, self._can_found, self._claims
-        return Empty(*own, others, self._voter.ballot if self._voter else None, self._objection)
+        ballot = self._voter.ballot if self._voter else None
+        return Empty(*own, others, ballot, self._objection, self._entered)
 
     def _goes_on_from_handover(self, answers: looking.Answers) -> bool:
         """A trainer with a copy loads that while it waits. The others can vote from here."""
@@ -114,7 +118,7 @@ class Waiter:
     async def _look_at_storage(self) -> None:
         """While that fails or hangs, this machine gives no answer, and so nobody restores."""
         reading = self._reading = self._reading or asyncio.ensure_future(self._read(self._unread))
-        await asyncio.wait([reading], timeout=_STORAGE_S)
+        await asyncio.wait([reading], timeout=_PATIENCE_S)
         self._has_read = False
         if not reading.done():
             self._wait_because("it is still reading its checkpoints")
@@ -146,8 +150,10 @@ class Waiter:
 
     async def _ask(self, address: str) -> looking.Answer:
         if self._voter:
-            return await self._voter.ask(address, self._claims)
-        return await looking.ask(address, self._credentials, wire.AskEmpty(claims=self._claims))
+            return await self._voter.ask(address, self._claims, _PATIENCE_S)
+        return await looking.ask(
+            address, self._credentials, wire.AskEmpty(claims=self._claims), _PATIENCE_S
+        )
 
     async def _serve(self, link: Link) -> None:
         async with asyncio.timeout(wire.PATIENCE_S):

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from swarmfill.config import Config
-from swarmfill.descent import OfRun, Origin, are_related, choosing, continuing, line_of, succeeds
+from swarmfill.descent import Dated, Origin, are_related, choosing, continuing, line_of, succeeds
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import looking, notes, wire
@@ -33,7 +33,7 @@ class TakeOver:
             )
         self.folder: Path = folder
         self.note = note
-        self._known: list[OfRun] = []
+        self._known: list[Dated] = []
         self.has_gone_on = False
 
     async def look(self) -> None:
@@ -57,7 +57,7 @@ class TakeOver:
                 f"This worker's copy is of step {note.step}, and it missed a later handover, at "
                 f"step {later.step}. Choose a worker that saved that. Nothing was changed."
             )
-        seen: list[OfRun] = [*looking.states_in(answers)]
+        seen: list[Dated] = [*looking.states_in(answers)]
         self.has_gone_on = any(each.run == note.run and not each.is_open for each in shared)
         self.has_gone_on |= any(succeeds(x, own) for x in (*seen, *(y.origin for y in shared)))
         seen += [Origin(own.run, continuing(own))] if self.has_gone_on else []
@@ -71,7 +71,12 @@ class TakeOver:
         if self._forces:
             by_age = sorted(self._known, key=lambda each: each.descent.generation)
             known = {line_of(each): each.descent.generation for each in by_age}
-            force = Force(now_ms, choosing(self.note.origin, self._known), known, self.has_gone_on)
+            force = Force(
+                now_ms,
+                choosing(self.note.origin, self.note.step, self._known),
+                known,
+                self.has_gone_on,
+            )
 
         def named(note: Note) -> Note:
             if not note.is_open and not (force and force.undoes):

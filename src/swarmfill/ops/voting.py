@@ -69,10 +69,12 @@ class Voter:
             raise NoRunFound(f"its note in {self.folder} has been removed. Start it again")
         self.note = note
 
-    async def ask(self, address: str, claims: bool = False) -> looking.Answer:
+    async def ask(
+        self, address: str, claims: bool = False, patience_s: float | None = None
+    ) -> looking.Answer:
         """Also votes, if a founder answers that has this worker's vote."""
         question = wire.AskEmpty(ballot=self.ballot, claims=claims)
-        answer = await looking.ask(address, self.credentials, question)
+        answer = await looking.ask(address, self.credentials, question, patience_s)
         if isinstance(answer, wire.Empty) and answer.ballot:
             self.hear(answer.ballot)
         if isinstance(answer, wire.Candidate) and self.backs(answer):
@@ -159,6 +161,11 @@ class Voter:
         if not (force := self.note.force):
             return ""
         unknown = [each for each in later if not force.covers(each)]
+        seen_ms = max((each.time_ms for each in later if force.covers(each)), default=0)
+        if seen_ms > force.descent.seen_ms:
+            knowing = replace(force, descent=replace(force.descent, seen_ms=seen_ms))
+            self.change(lambda note: replace(note, force=knowing) if note.force == force else note)
+            force = knowing
         undone = force.descent.given_up if force.undoes else ()
         if any(x.time_ms > force.at_ms and line_of(x) not in undone for x in unknown):
             log.warning("The run has gone on since `take-over --force`, which has thereby lapsed.")

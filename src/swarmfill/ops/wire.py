@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from swarmfill.descent import Descent
+from swarmfill.descent import Descent, Origin
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group.events import Handover
 from swarmfill.group.log.records import Count, Digest, Text
@@ -88,8 +88,9 @@ class Flaws(msgspec.Struct, frozen=True):
     """These two count tensors."""
 
 
-Role = Literal["current", "beside", "copy"]
-"""What a restore loads, a checkpoint beside that, or a handover's copy."""
+Role = Literal["current", "beside", "copy", "old copy"]
+"""What a restore loads, a checkpoint beside that, a handover's copy, or one that a checkpoint
+has followed."""
 
 
 class Saved(msgspec.Struct, frozen=True):
@@ -123,6 +124,8 @@ class Empty(Message, frozen=True):
     ballot: Ballot | None = None
     objection: str = ""
     """A choice that a person must make before anybody restores."""
+    entered: Origin | None = None
+    """Its last run, if that had given up another."""
 
     @property
     def states(self) -> tuple[Saved, ...]:

@@ -82,7 +82,9 @@ class _Peer:
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
         if run := self._engine.life.run:
-            ancestry.note_held(ancestry.Ancestor(run, self.step, self._engine.descent_of(run)))
+            ancestry.note_held(
+                ancestry.Ancestor(run, self.step, self._engine.descent_of(run)), self._state
+            )
         self._engine.close()
 
     def bid_farewell(self, batch_seed: int | None) -> None:
@@ -343,6 +345,8 @@ def _resuming(enter: Enter) -> Enter:
             n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
         }
         founds = enter.__name__ == "found"
+        if founds and ancestry.has_records():
+            ancestry.recall(_as_state(state, options.get("seeded")))
         joining = {**common, "on_progress": options.get("on_progress")}
 
         def found_next(config: Config, note: Note) -> Worker:

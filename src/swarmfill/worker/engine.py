@@ -31,6 +31,7 @@ from swarmfill.errors import (
 from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
+from swarmfill.ops import notes
 from swarmfill.shortage import is_shortage
 from swarmfill.state import condition
 from swarmfill.state.layout import Capture, State
@@ -51,6 +52,7 @@ from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.reseeding import Live, Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
 from swarmfill.worker.life import Flow, Life
+from swarmfill.worker.life.state import HANDED_OVER
 from swarmfill.worker.saving import handover, rescue, starts
 from swarmfill.worker.saving.backup import Backup
 from swarmfill.worker.saving.saver import Saver
@@ -327,6 +329,7 @@ class Engine:
         self._require_open()
         saved = self.rescue.save(path, bool(self.life.stalled), self.life.standing_by, is_last)
         self._saved_at_s = time.time()
+        notes.note_saved(notes.folder_of(self._config, self.life.name))
         return saved
 
     def read(self, reader: Callable[[Capture], T]) -> T:
@@ -419,6 +422,8 @@ class Engine:
             case effects.Receive(timeout_s=timeout_s):
                 for each in (news := self._receive(timeout_s)):
                     self._differences.note(each)
+                    if isinstance(each, events.Outlived):
+                        raise HandedOver(HANDED_OVER.format(step=each.step, copy="missed the end"))
                 self._show_differences()
                 return news
             case effects.Apply(stepped=stepped, scope=scope):
@@ -469,7 +474,7 @@ class Engine:
             case effects.Rescue(reason=reason):
                 self.write_rescue_file(reason)
             case effects.HandOver() if standing := self.life.standing:
-                alive = self.sidecar.require_alive
+                alive = self._require_savable
                 handover.save(
                     self._config,
                     self.life.name,
@@ -759,6 +764,12 @@ class Engine:
         self._versioning.unloaded()
         self._pulls.hashes = {}
         self._torn = self._repairing = True
+
+    def _require_savable(self) -> None:
+        """Ends a handover's tries to save, if none can succeed. `close` keeps the sound parts."""
+        self.sidecar.require_alive()
+        if self._sealing and not self._sealing.seals.verify():
+            raise HandedOver(HANDED_OVER.format(step=self.life.step, copy="had a damaged copy"))
 
     def _require_sound(self) -> None:
         if self._sealing:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
-from swarmfill.descent import OfRun
+from swarmfill.descent import Dated
 from swarmfill.errors import ConfigError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import looking, wire
@@ -53,7 +53,7 @@ def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool
 
 async def _seen_by_founder(
     config: Config, credentials: Credentials, closed: bool
-) -> list[OfRun] | None:
+) -> list[Dated] | None:
     """The runs that the waiting machines know of, or None if one is live."""
     said = None
     while True:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 import torch
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.ops.notes import Note
 from swarmfill.torch.member import Standby, Training, Worker
@@ -38,6 +39,8 @@ class Scheme(Training):
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
         self._drop_gradients()
+        if (last := ancestry.recall(self.state)) and not last.is_restored:
+            step = self._step_after(last, step)
         enter = self._resuming(config, lambda: self._found(config, size, step), founds_at=step)
         return ranks.found(self.team, enter) if self.team else enter()
 
@@ -83,6 +86,10 @@ class Scheme(Training):
             own_port,
         )
         return lambda: resuming.enter(config, ways)
+
+    def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
+        """The group's step at which to found again, given the program's `step`."""
+        return step
 
     def _drop_gradients(self) -> None:
         """Clears the gradients that an earlier worker left, since their batch is handed out

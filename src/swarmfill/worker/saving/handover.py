@@ -75,6 +75,7 @@ def save(
             log.error(_NOT_SAVED, error)
             time.sleep(_SAVE_AGAIN_S)
             alive()
+    notes.note_saved(folder, is_saved=False)
     for earlier in {*folder.glob("????????-step-*.safetensors")} - {path}:
         with contextlib.suppress(OSError):
             earlier.unlink()

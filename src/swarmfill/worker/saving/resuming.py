@@ -22,7 +22,7 @@ from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
-from swarmfill.descent import are_related, continuing, line_of
+from swarmfill.descent import Descent, are_related, continuing, line_of
 from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch, NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
@@ -82,12 +82,12 @@ class _Entry:
 
     def enter(self) -> Any:
         note, step, chosen = self._note, self._ways.founds_at, self._start.decision.chosen
-        if note and chosen and chosen.state.role == "copy":
+        if note and chosen and chosen.state.role != "current":
             return self._restore_job(note)
         if step is None:
             return self._resume(note) if note and note.pending else self._join(self._ways.own)
         held = ancestry.ancestor_at(step)
-        if note and not (chosen or self._start.is_chosen or _gives_way(note, step, held)):
+        if note and not (chosen or self._start.is_chosen or self._gives_way(note, step, held)):
             self._require_habit(note, held)
             return self._resume(note)
         if chosen and held and (held.run, held.step) == (chosen.state.run, chosen.state.step):
@@ -111,6 +111,8 @@ class _Entry:
                 members, self._config.reuse_state, trained=not self._ways.standby
             )
         if not note:
+            if held and held.is_restored and self._config.neighbors and not is_asked:
+                self._spare_live_run(held)
             return found()
 
         def use_up(stored: Note) -> Note:
@@ -124,6 +126,31 @@ class _Entry:
         notes.update(self._folder, note.run, use_up)
         with self._restoring_if_refused(note):
             return found()
+
+    def _spare_live_run(self, held: Ancestor) -> None:
+        """A program that restores at every start does not mean to give up the run that it left."""
+
+        def is_live(group: GroupStatus) -> bool:
+            return looking.can_be_joined(group) and are_related(group.origin.run, held.run)
+
+        if members := self._glance(is_live)[0]:
+            self._start.descent = Descent()
+            log.warning(
+                "This worker founds a second run, since %s is still in the one that it has "
+                "restored. Stop it and have it join, or else stop the workers of that run.",
+                members[0],
+            )
+
+    def _gives_way(self, note: Note, step: int, held: Ancestor | None) -> bool:
+        """Whether the program may found from its own state. It must not begin all over again."""
+        if not note.pending:
+            return bool(held) or step >= note.step
+        if note.is_provisional:  # The handover may never have ended.
+            heard = looking.notes_in(self._glance(lambda _: False)[1])
+            known = (*heard, *notes.shared(self._config).values())
+            return bool(held) and not any(x.run == note.run and not x.is_provisional for x in known)
+        given_up = (note.force.descent if note.force else note.descent).given_up
+        return step > note.step and not (held and line_of(held) in given_up)
 
     def _restore_job(self, note: Note) -> Any:
         """The job has chosen a state of this machine's that its program has not restored."""
@@ -248,14 +275,6 @@ class _Entry:
 
 def _will_go_on(group: GroupStatus) -> bool:
     return looking.can_be_joined(group) and not group.handover
-
-
-def _gives_way(note: Note, step: int, held: Ancestor | None) -> bool:
-    """Whether the program may found from its own state. It must not begin all over again."""
-    if not note.pending:
-        return bool(held) or step >= note.step
-    given_up = (note.force.descent if note.force else note.descent).given_up
-    return step > note.step and not note.is_provisional and not (held and line_of(held) in given_up)
 
 
 class _Promoted:

@@ -14,7 +14,7 @@ from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.checkpoint.holdings import Holdings
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
-from swarmfill.descent import Descent, OfRun, choosing
+from swarmfill.descent import Dated, Descent, choosing
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.ops import notes
@@ -51,6 +51,7 @@ class ClosedJob(NamedTuple):
             lambda wanted: in_background(lambda: holdings.read(wanted)),
             self.can_found,
             voter,
+            notes.last_run(folder) if folder else None,
         )
         with self.listen(config) as listening:
             return run(waiter.run(listening))
@@ -62,7 +63,7 @@ class Start:
     decision: Decision = ENTER
     is_chosen: bool = False
     """A person has told this worker to found."""
-    seen: Sequence[OfRun] = ()
+    seen: Sequence[Dated] = ()
     """What a person gives up by that."""
     calls_found: bool = False
     descent: Descent | None = None
@@ -75,7 +76,7 @@ class Start:
     def descent_from(self, ancestor: Ancestor | None) -> Descent:
         if not ancestor:
             return Descent()
-        return self.descent or choosing(ancestor, (*ancestor.beside, *self.seen))
+        return self.descent or choosing(ancestor, ancestor.step, (*ancestor.beside, *self.seen))
 
 
 _declared: dict[object, Start] = {}

@@ -109,6 +109,7 @@ class Relay:
             self._group,
             *ends,
             lambda: (self._figures, self._trainers),
+            self._noticed,
         )
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:

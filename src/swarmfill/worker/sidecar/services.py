@@ -8,9 +8,11 @@ from collections.abc import Callable
 
 from swarmfill import headroom
 from swarmfill.config import Config
+from swarmfill.group.events import Notice
 from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
+from swarmfill.ops import handover, notes
 from swarmfill.ops.admin import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
@@ -23,6 +25,7 @@ async def run(
     listener: Listener,
     state_reader: socket.socket,
     told: Callable[[], tuple[pipe.Figures, pipe.Trainers]],
+    tell: Callable[[Notice], None],
 ) -> None:
     def trainer() -> OfTrainer:
         own, others = told()
@@ -33,8 +36,12 @@ async def run(
 
     donor = Donor(state_reader, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then
-    admin = Admin(listener, credentials, Config(**start.config), group, donor, trainer, start.unit)
+    config = Config(**start.config)
+    admin = Admin(listener, credentials, config, group, donor, trainer, start.unit)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
+        if folder := notes.folder_of(config, credentials.name):
+            tasks.create_task(handover.keep_note(folder, group))
+            tasks.create_task(handover.watch_for_missed_end(config, credentials, group, tell))
         listener.start()

@@ -1,0 +1,145 @@
+"""Saves rank runs by their recorded descent, whatever the clocks say."""
+
+import random
+import shutil
+import time
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill import checkpoint
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.locations import locate
+from swarmfill.descent import Descent, Origin, choosing, continuing, is_later
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops.wire import Saved
+from swarmfill.state.tree import Tree
+from swarmfill.worker.saving import saver
+from tests.checkpoint.buckets import bucket as bucket
+from tests.checkpoint.buckets import s3_port as s3_port
+from tests.checkpoint.folders import run_id
+from tests.ops.runs import run as run
+
+FIRST = Saved(run_id("a"), 900, 50)
+NEXT, BACK = continuing(FIRST), choosing(Origin(FIRST.run), 500)
+
+
+@pytest.mark.parametrize(
+    ("step", "time_ms", "descent", "winner"),
+    [
+        (900, 1, NEXT, "new"),
+        (800, 99, NEXT, ""),
+        (510, 99, BACK, "new"),
+        (510, 1, choosing(FIRST, 500), "new"),
+        (510, 1, BACK, ""),
+        (950, 99, Descent(), "new"),
+        (950, 1, Descent(), ""),
+        (510, 1, Descent(), "first"),
+    ],
+)
+def test_which_of_two_states_is_the_later(step, time_ms, descent, winner):
+    new = Saved(run_id("b"), step, time_ms, descent)
+    assert "new" * is_later(new, FIRST) + "first" * is_later(FIRST, new) == winner
+
+
+def step_of(place):
+    return checkpoint.read(place, "read")[0].step
+
+
+def restored(run, name, path, *neighbors):
+    return swarmfill.found({}, id, run.config(name, *neighbors), step=swarmfill.restore({}, path))
+
+
+def train(worker, steps):
+    for _ in range(steps):
+        worker.commit(np.ones(1))
+    return worker
+
+
+def test_a_run_that_has_gone_back_takes_the_file_with_its_first_save(run, tmp_path):
+    with run.found("a") as bad:
+        shutil.copy(train(bad, 1).save(run.file), good := tmp_path / "good")
+        train(bad, 9).save(run.file)
+    with restored(run, "a", good) as worker:
+        assert train(worker, 1).save(run.file) == run.file
+    assert {*map(step_of, tmp_path.glob("step.*"))} == {1, 2, 10}
+
+
+@pytest.mark.parametrize("is_in_reach", [True, False])
+def test_a_stray_restore_does_not_keep_the_file_from_the_real_run(run, tmp_path, is_in_reach):
+    with run.found("a") as real:
+        shutil.copy(train(real, 1).save(run.file), old := tmp_path / "old")
+        train(real, 9).save(run.file)
+        with restored(run, "b", old, *[real] * is_in_reach) as stray:
+            train(stray, 1).save(run.file)
+        assert train(real, 5).save(run.file) == run.file
+
+
+def test_a_teacher_of_the_same_step_does_not_become_the_ancestor(run, tmp_path):
+    for path in run.file, tmp_path / "teacher":
+        with swarmfill.found({"w": np.zeros(1)}, id, run.config("a"), step=7) as worker:
+            worker.save(path)
+    step = swarmfill.restore(student := {"w": np.zeros(1)}, run.file)
+    swarmfill.restore({"w": np.zeros(1)}, tmp_path / "teacher")
+    with swarmfill.found(student, id, run.config("a"), step=step) as worker:
+        assert train(worker, 1).save(run.file) == run.file
+
+
+def writer(run, letter, descent=None):
+    """Like a holder, it never contributes."""
+    credentials = Credentials.load(run.keys["a"])
+    own = saver.Saver(
+        credentials, "step", lambda: run_id(letter), descent_of=lambda _: descent or Descent()
+    )
+
+    def save(step, place=run.file, value=1.0):
+        own.publish(step, Tree({"w": np.full(99, value)}).capture())
+        return own.save(locate(place))
+
+    return save
+
+
+def test_a_holder_with_a_slow_clock_takes_the_file_once_its_run_has_caught_up(run, monkeypatch):
+    writer(run, "a")(900)
+    monkeypatch.setattr(saver, "time", SimpleNamespace(time=lambda: time.time() - 3600))
+    save = writer(run, "b", NEXT)
+    assert [save(899) == run.file, save(901) == run.file] == [False, True]
+
+
+def test_a_bucket_goes_back_to_the_furthest_manifest_that_is_left(run, bucket):
+    save = writer(run, "a")
+    for step in 24, 130, 128:
+        save(step, bucket.url)
+    (later,) = (key for key in bucket.manifests() if "-130-" in key)
+    bucket.objects.delete([later])
+    assert step_of(bucket.url) == 128
+
+
+@pytest.mark.parametrize("at", [9, -9], ids=["header", "data"])
+def test_nan_does_not_take_over_from_a_damaged_checkpoint(run, at):
+    save = writer(run, "a")
+    save(1), save(2)
+    data = bytearray(run.file.read_bytes())
+    data[at] ^= 1
+    run.file.write_bytes(data)
+    assert save(3, value=np.nan) != run.file
+    assert save(4) == run.file
+
+
+def test_an_altered_descent_is_refused_or_can_be_compared(run):
+    contents = checkpoint.read(writer(run, "b", BACK)(7), "read")[0]
+    assert contents.descent == BACK
+    dice, metadata = random.Random(1), form.metadata_of(contents)
+    for _ in range(3000):
+        text = [*metadata.descent]
+        for _ in range(dice.randint(1, 3)):
+            text[dice.randrange(len(text))] = dice.choice([*'"[]{},:-09e.', "", "9" * 30, "null"])
+        try:
+            altered = form.contents_of(msgspec.structs.replace(metadata, descent="".join(text)))
+        except msgspec.DecodeError:
+            continue
+        assert not (is_later(altered, FIRST) and is_later(FIRST, altered))
+        msgspec.msgpack.encode(continuing(altered))

@@ -1,0 +1,150 @@
+"""A handover's vote is stored safely, and is neither erased nor counted twice."""
+
+import asyncio
+import errno
+import os
+import random
+import shutil
+import stat
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+import swarmfill
+from swarmfill.descent import continuing
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import handover, notes, wire
+from swarmfill.ops.take_over import TakeOver
+from swarmfill.ops.voting import Voter
+from tests.checkpoint.folders import run_id
+from tests.ops.runs import run as run
+
+RUN = run_id("r").hex()
+NOTE = notes.Note("copy", RUN, 9, "a", (), 3, 8, "mean", True, electors=(*"abc",), heirs=(*"abc",))
+
+
+@pytest.fixture
+def site(run, tmp_path):
+    def config(name):
+        return swarmfill.Config(credentials=run.keys[name], handover_folder=tmp_path / "kept")
+
+    def voter(name, has_copy=True, note=NOTE):
+        notes.begin(folder := notes.folder_of(config(name), name), note)
+        return Voter(folder, notes.read(folder), Credentials.load(run.keys[name]), has_copy)
+
+    def take_over(name, forces=False):
+        command = TakeOver(config(name), voter(name).credentials, forces)
+        asyncio.run(command.look())
+        return command
+
+    return SimpleNamespace(config=config, voter=voter, take_over=take_over)
+
+
+def votes(voter, founder):
+    founder.take(wire.AskEmpty(ballot=voter.ballot), voter.name)
+    if backs := voter.backs(founder.candidate):
+        founder.take(wire.AskEmpty(founder.candidate, voter.ballot), voter.name)
+    return backs
+
+
+def test_take_over_keeps_a_vote_that_was_cast_while_it_looked(site):
+    command = site.take_over("b")
+    assert votes(site.voter("b"), site.voter("a"))
+    command.do()
+    assert votes(site.voter("c"), heir := site.voter("b"))
+    assert heir.votes_missing(heir.note) == 1
+
+
+@pytest.mark.parametrize("forces", [False, True])
+def test_take_over_does_not_revive_a_note_that_was_used_while_it_looked(site, forces):
+    command = site.take_over("a", forces)
+    site.voter("a").change(notes.Note.spent)
+    for step in command.do, lambda: site.take_over("a"):
+        with pytest.raises(swarmfill.SwarmfillError, match="has gone on"):
+            step()
+    assert not site.voter("a").note.pending
+
+
+def test_a_force_lapses_with_time_and_once_the_run_has_gone_on(site):
+    site.take_over("b", forces=True).do()
+    now_s = (forced := site.voter("b")).note.force.at_ms / 1000
+    assert forced.has_won(forced.note, now_s) and not forced.has_won(forced.note, now_s + 3601)
+    forced.weigh([wire.Saved(run_id("s"), 99, int(now_s * 1000) + 5, continuing(NOTE.origin))])
+    assert not forced.has_won(forced.note, now_s)
+
+
+def test_a_founder_that_was_replaced_on_disk_no_longer_wins(site):
+    site.take_over("b", forces=True).do()
+    now_s = (forced := site.voter("b")).note.force.at_ms / 1000
+    site.voter("c").change(lambda note: replace(note, term=forced.note.term))
+    site.take_over("c").do()
+    forced.weigh([])
+    assert not forced.has_won(forced.note, now_s)
+
+
+@pytest.mark.parametrize("note", [NOTE, replace(NOTE, founder="", term=notes.PROVISIONAL)])
+def test_a_founder_with_no_copy_passes_its_role_on_and_votes(site, note):
+    first, heir = site.voter("a", has_copy=False, note=note), site.voter("b")
+    assert not votes(heir, first) and votes(first, heir)
+    assert heir.has_won(heir.note, 0)
+
+
+def test_a_member_that_was_dropped_before_the_end_has_no_vote(site):
+    dropped = site.voter("thief", False, replace(NOTE, founder="", term=notes.PROVISIONAL))
+    assert not votes(dropped, site.voter("a"))
+
+
+def test_no_update_of_a_note_is_lost(tmp_path):
+    def count(_):
+        notes.update(tmp_path, RUN, lambda note: replace(note, term=note.term + 1))
+
+    notes.begin(tmp_path, NOTE)
+    with ThreadPoolExecutor(4) as pool:
+        assert len([*pool.map(count, range(24))]) == notes.read(tmp_path).term
+
+
+def test_a_note_is_stored_under_a_strict_umask_where_no_folder_can_be_synced(tmp_path, monkeypatch):
+    def fsync(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    before = os.umask(0o077)
+    try:
+        notes.begin(tmp_path, NOTE)
+    finally:
+        os.umask(before)
+    assert notes.read(tmp_path) == NOTE
+    assert all(each.stat().st_mode & stat.S_IROTH for each in tmp_path.iterdir())
+
+
+def test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts(site, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=250))
+    view = SimpleNamespace(handover=None, members="abc", state_bytes=100)
+    (draft := site.voter("a").folder / "01234567-step-9.safetensors.partial.0123456789ab").touch()
+    for name in "ab":
+        handover.prepare(site.config(name), name, view, enlists=False)
+    with pytest.raises(swarmfill.SwarmfillError, match="c and 2 more need 300 bytes"):
+        handover.prepare(site.config("c"), "c", view, enlists=False)
+    assert not draft.exists()
+
+
+def test_a_forced_note_of_22d16f27_is_read_and_an_altered_one_is_named(tmp_path):
+    text = (
+        f'{{"file":"copy","run":"{RUN}","step":9,"founder":"a","addresses":["a:1"],"size":3,'
+        '"wait_s":8.0,"reduction":"mean","trained":true,"pending":true,"length":16,"prefer":{},'
+        '"votes":true,"term":5000,"forced":true,"voted_for":""}'
+    )
+    (path := tmp_path / "handover.json").write_text(text)
+    assert notes.read(tmp_path).force.is_fresh(5)
+    dice = random.Random(1)
+    for _ in range(1000):
+        altered = [*text]
+        altered[dice.randrange(len(text))] = dice.choice([*'"[]{},:-09z.', "", "null", "[" * 9999])
+        path.write_text("".join(altered))
+        try:
+            assert not notes.read(tmp_path).spent().pending
+        except swarmfill.ConfigError as error:
+            assert str(path) in str(error)
