@@ -19,7 +19,7 @@ A **line** goes on through handovers, recoveries and automatic restarts, and eac
 
 `descent.py` has the one comparison:
 
-- A line that was given up loses to the one that gave it up, at any step.
+- A line that was given up loses to the one that gave it up, at any step. If it is further, and also more recent than anything that the other line has saved or seen, it may have trained on, and a person must choose.
 - Within a line, a state is later if neither its generation nor its step is lower. A later generation at an earlier step is a recovery behind a checkpoint, and only a person can choose.
 - Between lines that know nothing of each other, the time and the step must agree, and the loser must not be a person's choice. Files of 22d16f27 and earlier have no descent, so each of their runs is such a line.
 
@@ -27,13 +27,22 @@ The descent is in the view, the status, the note and the checkpoint's header. It
 
 ## A restore by mistake
 
-It looks just like a deliberate one. `train.py` and any worker with a note first look for a live run, and join that. If the real run is out of reach, the stray takes the checkpoint's name, and the real run's last file stays beside it.
-The real run's next save finds a file that gave it up, and has passed that file in step and in time. It records that it gives up the stray too. Each line has then given up the other, so `pull` exits with 5 and a restart waits for a person. A wrong clock there can only add or delay that wait.
+It looks just like a deliberate one, so every founding from a restored state first looks for a live run. `train.py`, and any worker with a note, then joins that. Any other program founds with a warning, and gives nothing up.
+If the real run is out of reach, the stray takes the checkpoint's name. The real run's next save has passed that file in step and in time, so it gives up the stray in turn, and takes the name back.
 
-This needs both runs to save to one place. A stray's file on a disk that the real run never saves to still wins a later restart.
+## What failed
+
+An independent test, by a model, broke the first version in five ways:
+
+- A given-up line lost whatever it had done since, and only some foundings looked for a live run. A stray of three steps kept the checkpoint for good, and won the next restart. The wrong guess was that no clock should have any say. It now has one, but can only cause a wait there.
+- What a run had given up was only in its checkpoints, so a crash before its first save brought an undone upgrade back. Each worker now stores it in its `handover_folder` on entering. Without such a folder, that window stays open until the first save.
+- A handover's copy was restored however old it was, even when the checkpoint's volume was only missing. A save now leaves a mark beside the copy.
+- A provisional note blocked a restore after all had died in a drain.
+- A worker that was to undo an upgrade joined a run that another's script had just restored from it.
 
 ## What it costs
 
 - A run that a person restores now takes the checkpoint's name with its first save, where it had to catch up before.
-- The header and the status grow by about 45 bytes, and 19 more for each line that was given up, of which the last 64 are kept.
+- A restored `found` first asks its neighbors, which takes 3 s if one is silent.
+- The header and the status grow by up to about 130 bytes, and 19 more for each line that was given up, of which the last 64 are kept.
 - The machine that is to restore a job reads its checkpoint through twice more beforehand, for the checksum and for NaN. From a bucket that is one more download. Other machines read theirs only if that one has a flaw.
