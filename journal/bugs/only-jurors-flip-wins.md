@@ -27,6 +27,12 @@ None was kept.
 
 **Since then** every worker checks itself ([logged roots](../logged-roots.md)), which mends a flip at rest of any size in a small or guarded state, during `commit` too. A flip inside `apply` cannot be decided. The juror goes on, and the newcomer writes its state to a rescue file.
 
+**A founder that waits for others** now takes its root before any of them can copy it, whatever the state's size, and again before `found` returns. No program runs in between, so a change is damage.
+An earlier copy repairs it, and with none everybody stops before the first update. That costs two hashes at a founding. A founder of size 1 takes no such root, which is what broke the attempt above (`tests/lab/simulator/test_founders_root.py`).
+
+To run `apply` twice needs a second copy of the state, and an `apply` with no other effects, which programs do not promise. A large state's flip at rest needs [a hash in every step](large-states-wrong-gradients-count.md), and a second one to tell whose it is.
+`tests/known/test_states.py::test_a_flip_inside_the_only_members_apply_is_repaired_from_its_standby` is expected to fail.
+
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer`
 
 On real processes, the founder's two cases of `tests/faults/test_flaws.py::test_a_bit_that_flips_in_a_runs_first_steps_is_repaired` are expected to fail. The one at step 2 often passes, since another member may be proven by then.

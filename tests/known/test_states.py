@@ -6,6 +6,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
+    LAB,
     at_rest,
     between_audits,
     contributors,
@@ -117,3 +118,13 @@ def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     said = listen(refill.world)
     refill.finish()
     assert len(said("gives up its pull")) <= 1
+
+
+@known("No second member can be asked in time, and the join does not wait for an audit.")
+def test_a_join_through_one_flipped_member_does_not_take_its_state_for_verified():
+    at_rest(world := between_audits(LAB[:2]))
+    world.pause("w1", 8)
+    flip(world, "w0")
+    joiner = world.join(Host("out"), ["w0"])
+    world.run_until(lambda: joiner.life.is_verified, "it did not join", look_s=0.001)
+    assert joiner.life.verification.disputes or not world.checker.truth.excuses

@@ -1,9 +1,15 @@
-"""Stories in which the workers are right, and the judge once said otherwise."""
+"""Stories that the judge once got wrong."""
 
+import pytest
+
+from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
+    GUARDED,
     at_rest,
     flip,
+    flip_at,
     flip_in_apply,
     group,
     run_briskly_until,
@@ -46,3 +52,12 @@ def test_a_leaver_whose_root_lost_an_audit_was_not_stopped():
     world.join(Host("w3"), ["w0"])
     world.settle()
     assert world.workers["w2"] in next(iter(world.checker.runs.values())).named
+
+
+def test_an_excuse_does_not_cover_a_part_that_no_state_had():
+    at_rest(world := group("aaa", **GUARDED))
+    world.checker.truth.concede("something else", Doubt.GONE)
+    flip_at(world, "w1", 3)
+    assert not world.workers["w1"].seals.verify()
+    with pytest.raises(Violation, match="repaired part 3 from a wrong copy"):
+        world.checker.replaced(world.workers["w1"], 3)
