@@ -123,8 +123,11 @@ class Group:
         program's own objects in those checkpoints. A tool that `iterates` the loader itself would
         run a subclass's `__iter__`.
         """
-        by_step = steps is not None and (epochs is None or steps < epochs * epoch_steps)
-        rates = [Fraction(1 if by_step else epoch_steps, every) for every in schedules.values()]
+        planned = (epochs or math.inf) * self.steps_in(loader, accumulate)
+        by_step, pace = steps is not None and steps <= planned, Fraction(epoch_steps)
+        if steps and epochs:  # A schedule for fewer workers ends where their run would have.
+            pace = min(pace, steps / Fraction(epochs))
+        rates = [(Fraction(1) if by_step else pace) / every for every in schedules.values()]
         paces = [(by_step, rate) for rate in rates]
         paces += [(False, Fraction(1, every)) for every in (epoch_schedules or {}).values()]
         optimizer, schedulers, scaler = bare(
@@ -287,7 +290,7 @@ class Group:
     @property
     def began_afresh(self) -> bool:
         """Whether the run has begun, and from no checkpoint."""
-        return self.began and "restored" not in self.replica.state.notes
+        return self.began and not self.replica.state.notes["resumed"]
 
     @property
     def stamp(self) -> Stamp:
@@ -319,8 +322,8 @@ class Group:
         if tally:
             notes["tally"] = 0, codec.encode(tally.read())
         step = self.replica.sampler.state["steps"]
-        if saved:
-            notes["restored"] = step, codec.encode(hooked.read())
+        hooked.note_commit(hooked.read())  # A clock shows itself between any two readings.
+        notes["resumed"], notes["first_states"] = bool(saved), (step, codec.encode(hooked.read()))
         self.worker = self.replica.found(self.config, size=self.size, step=step)
 
     def _objects(self) -> dict[str, Any]:

@@ -63,10 +63,10 @@ class Lockstep:
             return
         replica.on_telling = self._hear
         worker.core._engine.sidecar.tell(events.Patience(PATIENCE_S))
-        step, restored = replica.state.notes.get("restored", (0, b""))
+        step, first = replica.state.notes["first_states"]
         if self._joining:
             told = replica.told
-            self._missing = hooked.load(_decoded(told.states if told else restored), {})
+            self._missing = hooked.load(_decoded(told.states if told else first), {})
             if worker.step != step:
                 self._seen, self._behind = None, bool(told)
 

@@ -18,7 +18,8 @@ from swarmfill.data.shuffle import SampleOrder
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec, restoring
 from swarmfill.torch.compat import stepping
-from swarmfill.torch.integrations import attachments
+from swarmfill.torch.integrations import attachments, curves
+from swarmfill.torch.integrations.curves import Curve
 from swarmfill.torch.integrations.padding import PaddedWorker
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.replica.scheme import Replica
@@ -198,11 +199,20 @@ class PlannedReplica(Replica):
         """Ends `batches` at the end of each epoch too."""
         return self.sampler.epoch != self.loop_epoch or not self.steps_left()
 
-    def resume_paces(self, saved: Sequence[tuple[bool, str]] | None) -> None:
+    def save_curves(self) -> list[Curve]:
+        paces = zip(self._schedulers.values(), self.state.notes["paces"], strict=True)
+        return [
+            (0, []) if by_step else curves.curve_of(each, self._length_at(Fraction(rate)))
+            for each, (by_step, rate) in paces
+        ]
+
+    def resume_paces(
+        self, saved: Sequence[tuple[bool, str]] | None, saved_curves: Sequence[Curve]
+    ) -> None:
         """For schedules that were loaded from a run with another number of steps in an epoch.
 
-        A `LambdaLR` has its length in this program's function, so it is moved to the same share
-        of that. Any other has loaded the saved run's length, and so keeps that run's pace.
+        One that has this program's length, as in a `LambdaLR`'s function, is moved to the same
+        share of that. One that has the saved run's length keeps that run's pace.
         """
         paces = self.state.notes["paces"]
         for at, scheduler in enumerate(self._schedulers.values()):
@@ -211,17 +221,25 @@ class PlannedReplica(Replica):
             old = (False, None) if saved is None else saved[at] if at < len(saved) else paces[at]
             if by_step or old[0] or old == paces[at]:
                 continue
-            if isinstance(scheduler, LambdaLR):
-                scheduler.last_epoch = math.floor(self.progress * rate) - 1
-                stepping.step_scheduler(scheduler, math.nan)
-            elif old[1] and _holds_lambdas(scheduler):
-                raise ConfigError(
-                    f"The saved run had {old[1]} steps in an epoch and this one has {rate}, and a "
-                    f"{type(scheduler).__name__} with a LambdaLR in it cannot follow that. Nothing "
-                    "was started. Resume with the saved run's size and batch size."
-                )
+            curve, length = dict(enumerate(saved_curves)).get(at), self._length_at(rate)
+            if not curves.has_new_length(scheduler, curve, length):
+                paces[at] = old if old[1] else paces[at]
+            elif curves.can_move(scheduler, curve, length):
+                scheduler.last_epoch = math.floor(self.progress * rate)
+                if isinstance(scheduler, LambdaLR):
+                    scheduler.last_epoch -= 1
+                    stepping.step_scheduler(scheduler, math.nan)
             elif old[1]:
-                paces[at] = old
+                raise ConfigError(
+                    f"The saved run had {old[1]} steps in an epoch and this one has {rate}. A "
+                    f"{type(scheduler).__name__} that has one length in its saved state and "
+                    "another in a function, such as a LambdaLR's, cannot follow that. Nothing was "
+                    "started. Resume with the saved run's size and batch size."
+                )
+
+    def _length_at(self, rate: Fraction) -> int:
+        """Of a schedule that follows the data. A run with no end counts up to its next epoch's."""
+        return math.ceil(Fraction(self._plan.epochs or self.sampler.epoch + 2) * rate)
 
     def begin_stage(self) -> None:
         """Loaded schedules go on, but a `LambdaLR` that would run out before the data restarts."""
@@ -374,8 +392,3 @@ def _leader_of(update: Update) -> str:
     }
     working = set(update.contributors) - idle
     return min(working or update.nonfinite or update.absent or idle, default="")
-
-
-def _holds_lambdas(scheduler: Any) -> bool:
-    inner = getattr(scheduler, "_schedulers", ())
-    return isinstance(scheduler, LambdaLR) or any(map(_holds_lambdas, inner))

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -15,6 +15,7 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, CredentialsError
 from swarmfill.net import revocation
 from swarmfill.state import codec, restoring
+from swarmfill.torch.integrations.curves import Curve
 from swarmfill.torch.integrations.planned import PlannedReplica
 from swarmfill.torch.state import tensors
 from swarmfill.worker import api
@@ -23,7 +24,7 @@ log = logging.getLogger(__name__)
 
 
 class _Counts(NamedTuple):
-    """028297a saved only the first three, and 3bb0b7c the first six."""
+    """028297a saved only the first three, 3bb0b7c the first six, and 22d16f27 the first eight."""
 
     step: int
     epoch_step: int
@@ -34,6 +35,7 @@ class _Counts(NamedTuple):
     run: bytes = b""
     stale: bool = False
     """Whether the state of one of the program's callbacks lacks steps."""
+    curves: Sequence[Curve] = ()
 
 
 class Saved(NamedTuple):
@@ -58,9 +60,8 @@ class Saved(NamedTuple):
         with contextlib.suppress(OSError, CredentialsError):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
-        counts = _Counts(
-            step, replica.epoch_step, sampler, *later, core._engine.life.run or b"", stale
-        )
+        run, curves = core._engine.life.run or b"", replica.save_curves()
+        counts = _Counts(step, replica.epoch_step, sampler, *later, run, stale, curves)
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average
@@ -122,7 +123,7 @@ class Saved(NamedTuple):
         if new_stage:
             replica.begin_stage()
         else:
-            replica.resume_paces(counts.paces)
+            replica.resume_paces(counts.paces, counts.curves)
         replica.load_average(self._states().get("ema"))
 
     def _counts(self) -> _Counts:

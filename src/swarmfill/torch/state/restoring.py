@@ -25,6 +25,8 @@ log = logging.getLogger(__name__)
 
 OWN = "swarmfill"
 """The adapter's own entry among the values."""
+EMPTY_STEPS = "empty_steps"
+"""The note that counts the group's steps in which nobody had a batch."""
 
 
 class NotTaken(Misloaded):
@@ -89,6 +91,7 @@ class Restore:
             self._theirs[OWN]["trained"],
             self._kept,
             lost_schedule,
+            saved.step - self._theirs[OWN].get("notes", {}).get(EMPTY_STEPS, 0),
             saved.prefer,
         )
         settings.require_state(self._changes)
@@ -152,7 +155,7 @@ class Restore:
         self._report()
         for optimizer in self._converted.values():
             optimizer.convert_state()
-        self._chosen.apply(self._changes, self._saved.step)
+        self._chosen.apply(self._changes)
 
     def _report(self) -> None:
         for name in sorted(self._fresh - self._dropped - {buffers.NAME}):
@@ -207,8 +210,10 @@ class Restore:
                 states[name] = {"param_groups": state["param_groups"]}
             elif isinstance(self._components[name].target, torch.amp.GradScaler):
                 states[name] = {key: each for key, each in state.items() if key != "scale"}
-            elif self._is_schedule(name) and not self._theirs[OWN].get("began"):
+            elif isinstance(self._components[name].target, torch.optim.lr_scheduler.LRScheduler):
                 states[name] = state
+            elif isinstance(state, dict):
+                states[name] = {key: each for key, each in state.items() if not any(specs_in(each))}
         read: dict[str, Any] = pytree.tree_map_only(Tensor, self._read, states)
         return read
 

@@ -7,9 +7,8 @@ Where a checkpoint has no such record, the program must say whose value wins.
 
 from __future__ import annotations
 
-import copy
 import logging
-import warnings
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from types import NoneType
 from typing import Any
@@ -27,6 +26,7 @@ from swarmfill.torch.compat import catalog
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.added_groups import AddedGroups
 from swarmfill.torch.state.components import Stateful
+from swarmfill.torch.state.replay import RATES, Replay, set_in, take_rates
 from swarmfill.torch.state.tensors import same
 
 log = logging.getLogger(__name__)
@@ -39,11 +39,10 @@ _PROGRESS = frozenset(
     | {"T_cur", "T_i", "best", "num_bad_epochs", "cooldown_counter", "_growth_tracker"}
 )
 """The keys under which PyTorch's schedulers and scaler count."""
-_RATES = ("lr", "initial_lr", "max_lr", "min_lr")
 _MORE = "swarmfill"
 """No object has this name. The record's entry under it is missing up to commit 3bb0b7c."""
 _UNRECORDED = "in the checkpoint, which does not say what its run began with"
-_CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
+_LONGEST_LIST = 4096
 
 
 class Settings:
@@ -53,16 +52,12 @@ class Settings:
         self._objects, self._params = objects, params
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
         self._schedulers = {n: o for n, o in objects.items() if isinstance(o, LRScheduler)}
-        self._unwound = {n: copy.deepcopy(s.state_dict()) for n, s in self._schedulers.items()}
         self._added = {
             name: AddedGroups(optimizer, self._schedulers_of(optimizer).values())
             for name, optimizer in self._optimizers.items()
         }
-        self._rates = {
-            name: [
-                {key: copy.deepcopy(group[key]) for key in (*_RATES, *_CYCLED) if key in group}
-                for group in optimizer.param_groups
-            ]
+        self._replays = {
+            name: Replay(optimizer, self._schedulers_of(optimizer))
             for name, optimizer in self._optimizers.items()
         }
         states = {name: _state_of(each) for name, each in objects.items()}
@@ -70,6 +65,7 @@ class Settings:
         record[_MORE] = {
             "defaults": {name: _defaults(each) for name, each in self._optimizers.items()},
             "keys": {n: _keys_digest(s) for n, s in states.items() if n not in self._optimizers},
+            "factors": {name: each.first_factors() for name, each in self._replays.items()},
         }
         self.packed = tensors.pack((record, bytes(p.requires_grad for p in params.values())))
 
@@ -77,7 +73,11 @@ class Settings:
         """Those that were built with other keys in their state dicts than in the saved run."""
         ours, theirs = tensors.unpack(self.packed)[0], tensors.unpack(began)[0]
         if _MORE not in theirs:  # It has only the keys of plain values at the top.
-            return {n for n in self._objects if n in theirs and theirs[n].keys() != ours[n].keys()}
+            return {
+                name
+                for name in self._objects.keys() & theirs.keys()
+                if theirs[name].keys() != {k for k, v in ours[name].items() if not _is_list(v)}
+            }
         digests = theirs[_MORE]["keys"]
         return {name for name, each in ours[_MORE]["keys"].items() if digests.get(name) != each}
 
@@ -88,6 +88,7 @@ class Settings:
         ended_trained: bytes,
         kept: Collection[str],
         lost_schedule: bool,
+        step: int,
         prefer: restoring.Preferences,
     ) -> Changes:
         """Against a run that `began` so. Of its objects, those of the names in `kept` go on.
@@ -97,10 +98,13 @@ class Settings:
         """
         ours, trained = tensors.unpack(self.packed)
         theirs, were_trained = tensors.unpack(began)
-        changes, doubts = Changes(), {}
+        changes, doubts = Changes(step), {}
         for name in filter(kept.__contains__, self._objects):
             target, known = self._objects[name], theirs.get(name, {})
-            last = _choices(target, ended[name]) if name in ended else {}
+            compared = isinstance(target, Optimizer | GradScaler) or (
+                isinstance(target, LRScheduler) and not theirs
+            )
+            last = _choices(target, ended[name]) if compared and name in ended else {}
             changes.values[name], changes.unknown[name] = {}, {}
             for path, value in ours[name].items():
                 if path in known:
@@ -119,18 +123,11 @@ class Settings:
                 doubts[name] = f"has another requires_grad here than {_UNRECORDED}"
             if were_trained or prefer.winner(name) == "program":
                 changes.trained[name] = bool(now)
-        for name, optimizer in self._optimizers.items():
-            rescheduled = any(
-                each not in kept
-                or (
-                    (each in theirs or each in ended)
-                    and not isinstance(scheduler, ReduceLROnPlateau)
-                    and (changes.values[each] or changes.unknown[each])
-                )
-                for each, scheduler in self._schedulers_of(optimizer).items()
-            )
-            if lost_schedule or rescheduled or any(map(_is_rate, changes.values[name])):
-                changes.rewound.add(name)
+        for name in self._optimizers:
+            old, new = (each.get(_MORE, {}).get("factors", {}).get(name) for each in (theirs, ours))
+            doubts |= self._settle_rates(name, ended, lost_schedule, old, new, changes, prefer)
+            doubts |= self._settle_holders(name, ended, changes, prefer)
+            if name in changes.rewound:
                 changes.unknown[name] = {
                     path: value
                     for path, value in changes.unknown[name].items()
@@ -143,6 +140,82 @@ class Settings:
                 doubts |= self._settle_added(name, saved, _differing(before, now), changes, prefer)
         prefer.require(doubts)
         return changes
+
+    def _settle_rates(
+        self,
+        name: str,
+        ended: Mapping[str, Any],
+        lost_schedule: bool,
+        old_factors: list[float | None] | None,
+        factors: list[float | None],
+        changes: Changes,
+        prefer: restoring.Preferences,
+    ) -> dict[str, str]:
+        """Finds the groups whose rate or schedule is new, and gives what was in doubt."""
+        optimizer, replay = self._optimizers[name], self._replays[name]
+        rescheduled = lost_schedule or any(
+            each not in changes.values
+            or changes.unknown[each]
+            or any(not path.endswith("base_lrs") for path in changes.values[each])
+            for each in replay.played
+        )
+        new = {int(path.partition(".")[0]) for path in changes.values[name] if _is_rate(path)}
+        rescheduled |= not new and any(changes.values.get(each) for each in replay.played)
+        groups = ended[name]["param_groups"] if name in ended else []
+        saved = [group.get("lr") for group in groups[: replay.groups]]
+        if rescheduled:
+            new = set(range(replay.groups))
+        doubted: dict[int, str] = {}
+        plateaus = [each for n, each in replay.plateaus.items() if n in changes.values]
+        if rescheduled and plateaus:
+            why = "has a new schedule, which would drop any reductions of ReduceLROnPlateau"
+            doubted = dict.fromkeys(new, why)
+        elif factors and not rescheduled:
+            with self._added[name].set_aside({}), replay.undone():
+                replay.play(ended, changes.step)
+                played = [float(group["lr"]) for group in optimizer.param_groups]
+            for number, (now, before) in enumerate(zip(played, map(float, saved), strict=False)):
+                if number not in new and not math.isclose(now, before, rel_tol=1e-6):
+                    new.add(number)
+                    if old_factors in (None, factors) or plateaus:
+                        doubted[number] = f"is {before:g}, but its MultiplicativeLR gives {now:g}"
+        titles = {number: _title(name, optimizer, f"{number}.lr") for number in doubted}
+        if new:
+            changes.rewound[name] = kept = {}
+            for number, rate in enumerate(saved):
+                paths = (f"{number}.{key}" for key in ("initial_lr", "lr"))
+                before, now = next(filter(None, map(changes.values[name].get, paths)), (0, 0))
+                if number in doubted and prefer.winner(titles[number]) == "program":
+                    continue
+                if number in doubted or number not in new:
+                    kept[number] = rate
+                elif plateaus and before:
+                    least = max(each.min_lrs[number] for each in plateaus) / float(now or 1)
+                    kept[number] = now * max(float(rate / before), min(least, 1))
+        return {titles[number]: why for number, why in doubted.items()}
+
+    def _settle_holders(
+        self, name: str, ended: Mapping[str, Any], changes: Changes, prefer: restoring.Preferences
+    ) -> dict[str, str]:
+        """An object with the optimizer or its new rate may be a schedule, and put the old back."""
+        rates = [now for path, (_, now) in changes.values[name].items() if _is_rate(path)]
+        doubts = {}
+        for each in changes.values if rates else ():
+            if isinstance(target := self._objects[each], Optimizer | LRScheduler | GradScaler):
+                continue
+            last = _choices(target, ended.get(each))
+            changed = _differing(last, changes.unknown[each]) | changes.values[each]
+            values = pytree.tree_leaves([now for _, now in changed.values()])
+            held = getattr(target, "__dict__", {}).values()
+            if any(one is self._optimizers[name] for one in held) or any(
+                same(value, rate) for value in values for rate in rates
+            ):
+                for path, (before, now) in changed.items():
+                    title = _title(each, target, path)
+                    doubts[title] = f"is {now!r} here but was {before!r}, and may set the new rate"
+                    if prefer.winner(title) == "program":
+                        changes.given.setdefault(each, {})[path] = before, now
+        return doubts
 
     def _settle_added(
         self,
@@ -193,9 +266,13 @@ class Settings:
                         f"the saved run's {before!r}."
                     )
 
-    def apply(self, changes: Changes, step: int) -> None:
+    def apply(self, changes: Changes) -> None:
         """Once the checkpoint has been loaded."""
         for name, values in changes.values.items():
+            if not isinstance(self._objects[name], Optimizer | LRScheduler | GradScaler):
+                given = changes.given.get(name, {})
+                _log_kept(name, {path: values[path] for path in values if path not in given})
+                values = given
             self._replace(name, values, changes.unknown[name])
         for name, trained in changes.trained.items():
             self._params[name].requires_grad = trained
@@ -205,60 +282,53 @@ class Settings:
                 "otherwise, such as %r.",
                 *(len(changes.trained), next(iter(changes.trained))),
             )
+        for name, replay in self._replays.items():
+            if name not in changes.rewound and replay.has_new_function():
+                changes.rewound[name] = {}
         for name in sorted({*changes.rewound, *changes.following}):
-            self._rewind(name, changes, step)
+            self._rewind(name, changes)
 
     def _replace(self, name: str, values: Mapping[str, tuple[Any, Any]], unknown: Choices) -> None:
         target = self._objects[name]
-        if not isinstance(target, Optimizer | LRScheduler | GradScaler):
-            for path, (before, now) in values.items():
-                log.warning(
-                    "%s.%s was built as %r, and the saved run began with %r. It is state, so it "
-                    "has the checkpoint's value. To change it, do so between restore and found.",
-                    *(name, path, now, before),
-                )
-            return
         for path, (before, now) in values.items():
             restoring.log_replaced(_title(name, target, path), repr(before), repr(now))
         new = {path: now for path, (_, now) in values.items()}
         if isinstance(target, Optimizer):
             _set_groups(target, new, unknown)
-        elif new and isinstance(target, ReduceLROnPlateau | GradScaler):
+        elif new and (isinstance(target, ReduceLROnPlateau) or not isinstance(target, LRScheduler)):
             target.load_state_dict({**target.state_dict(), **new})
 
-    def _rewind(self, name: str, changes: Changes, step: int) -> None:
-        """Most schedules work out each rate from the last, so a new one is played from step 0."""
+    def _rewind(self, name: str, changes: Changes) -> None:
         optimizer = self._optimizers[name]
         following = changes.following.get(name, {})
         with self._added[name].set_aside(following):
             if name in changes.rewound:
-                self._replay(name, changes, step)
+                self._replay(name, changes)
         for number, followed in following.items():
-            _take_rates(optimizer.param_groups[number], optimizer.param_groups[followed])
+            take_rates(optimizer.param_groups[number], optimizer.param_groups[followed])
         rates = ", ".join(
             f"{float(g['lr']):g}" for g in optimizer.param_groups if g.get("lr") is not None
         )
-        log.warning("The rate of %r at step %d is now %s.", name, step, rates)
+        log.warning("The rate of %r at step %d is now %s.", name, changes.step, rates)
 
-    def _replay(self, name: str, changes: Changes, step: int) -> None:
-        groups, counts = self._optimizers[name].param_groups, {}
-        for group, first in zip(groups, self._rates[name], strict=False):
-            _take_rates(group, first)
-        for each, scheduler in self._schedulers_of(self._optimizers[name]).items():
-            if not isinstance(scheduler, ReduceLROnPlateau):
-                reached = getattr(scheduler, "last_epoch", step) if each in changes.values else step
-                counts[scheduler] = reached - self._unwound[each].get("last_epoch", 0)
-                scheduler.load_state_dict(copy.deepcopy(self._unwound[each]))
+    def _replay(self, name: str, changes: Changes) -> None:
+        groups, replay = self._optimizers[name].param_groups, self._replays[name]
+        states = replay.states()
         try:
-            with warnings.catch_warnings(action="ignore"):  # "called before optimizer.step()"
-                for done in range(max(counts.values(), default=0)):
-                    for scheduler in (each for each, count in counts.items() if done < count):
-                        scheduler.step()
-        except ValueError as error:
+            replay.play({n: states[n] for n in states if n in changes.values}, changes.step)
+            if length := replay.overrun():
+                raise ValueError(f"its OneCycleLR has {length} steps")
+        except (ValueError, IndexError) as error:
             raise ConfigError(
-                f"The weights were restored, but the schedule of {name!r} cannot reach step {step} "
-                f"({error}). A schedule counts from the start of the run: make it longer."
+                f"The weights were restored, but the schedule of {name!r} cannot reach step "
+                f"{changes.step} ({error}). A schedule counts from the start of the run: make it "
+                "longer."
             ) from error
+        for number, rate in changes.rewound[name].items():
+            set_in(groups[number], "lr", rate)
+        if changes.rewound[name]:
+            for each in self._schedulers_of(self._optimizers[name]).values():
+                each._last_lr = [rates["lr"] for rates in replay.rates()]
 
     def _schedulers_of(self, optimizer: Optimizer) -> dict[str, LRScheduler]:
         return {
@@ -269,14 +339,19 @@ class Settings:
 
 
 class Changes:
-    def __init__(self) -> None:
+    def __init__(self, step: int) -> None:
+        self.step = step
+        """As the program counts."""
         self.values: dict[str, dict[str, tuple[Any, Any]]] = {}
         """For each object that goes on: what the saved run began with, and the program's choice."""
         self.unknown: dict[str, Choices] = {}
         """The program's choices that the checkpoint does not have at all, as a later PyTorch's."""
         self.trained: dict[str, bool] = {}
-        self.rewound: set[str] = set()
-        """The optimizers whose rate or schedule is new."""
+        self.given: dict[str, dict[str, tuple[Any, Any]]] = {}
+        """Like `values`, for what the program's own objects are to take."""
+        self.rewound: dict[str, dict[int, Any]] = {}
+        """The optimizers whose rate or schedule is new, each with the rates that no replay gives:
+        those of the groups that have not changed, and those that a plateau has reduced."""
         self.following: dict[str, dict[int, int]] = {}
         """By optimizer: the added groups that take another's rate and schedule, and whose."""
 
@@ -299,7 +374,23 @@ def _choices(target: Stateful, state: Any) -> Choices:
         return dict(_flattened(state, ""))
     if not isinstance(state, Mapping) or isinstance(target, restoring.Resumable):
         return {}
-    return {str(k): v for k, v in state.items() if type(v) in (bool, int, float, str)}
+    plain = bool, int, float, str
+    return {str(k): v for k, v in state.items() if type(v) in plain or _is_list(v)}
+
+
+def _is_list(value: Any) -> bool:
+    """Whether it could have a rate for each group."""
+    is_short = type(value) in (list, tuple) and 0 < len(value) <= _LONGEST_LIST
+    return is_short and all(type(each) is float for each in value)
+
+
+def _log_kept(name: str, values: Mapping[str, tuple[Any, Any]]) -> None:
+    for path, (before, now) in values.items():
+        log.warning(
+            "%s.%s was built as %r, and the saved run began with %r. It is state, so it "
+            "has the checkpoint's value. To change it, do so between restore and found.",
+            *(name, path, now, before),
+        )
 
 
 def _defaults(optimizer: Optimizer) -> Choices:
@@ -339,7 +430,7 @@ def _flattened(state: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, Any
 
 
 def _is_rate(path: str) -> bool:
-    return path.partition(".")[2] in _RATES
+    return path.partition(".")[2] in RATES
 
 
 def _title(name: str, target: Stateful, path: str) -> str:
@@ -351,27 +442,11 @@ def _slot(optimizer: Optimizer, path: str) -> tuple[dict[str, Any], str]:
     return optimizer.param_groups[int(number)], key
 
 
-def _set(group: dict[str, Any], key: str, value: Any) -> None:
-    if isinstance(value, torch.Tensor):
-        old = group.get(key)
-        value = value.to(old.device if isinstance(old, torch.Tensor) else value.device, copy=True)
-    group[key] = value
-
-
-def _take_rates(group: dict[str, Any], source: Mapping[str, Any]) -> None:
-    """With the momentum, if a schedule cycles that."""
-    for key in (*_RATES, *(_CYCLED if "max_momentum" in {**group, **source} else ())):
-        if key in source:
-            _set(group, key, source[key])
-        else:
-            group.pop(key, None)
-
-
 def _set_groups(optimizer: Optimizer, new: Choices, unknown: Choices) -> None:
     for path, value in (unknown | new).items():
         group, key = _slot(optimizer, path)
         if path in new or key not in group:
-            _set(group, key, value)
+            set_in(group, key, value)
     if any(path.endswith((".fused", ".capturable")) for path in new):
         for group in optimizer.param_groups:
             beside = group.get("fused") or group.get("capturable")

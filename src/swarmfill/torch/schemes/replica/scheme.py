@@ -52,6 +52,7 @@ from swarmfill.torch.state.components import Stateful
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.names import accept_plain_names
+from swarmfill.torch.state.restoring import EMPTY_STEPS
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
@@ -59,8 +60,6 @@ from swarmfill.worker import api
 log = logging.getLogger(__name__)
 
 _NAME_AGAIN_STEPS = 100
-_EMPTY = "empty_steps"
-"""The note that counts the group's steps in which nobody had a batch."""
 
 
 class Replica(Scheme):
@@ -175,17 +174,17 @@ class Replica(Scheme):
 
     def counted(self, group_step: int) -> int:
         """The program's step at the group's present step. See journal/empty-steps.md."""
-        return group_step - int(self.state.notes.get(_EMPTY, 0))
+        return group_step - int(self.state.notes.get(EMPTY_STEPS, 0))
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         self._restored_step = step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
-        if step != self._restored_step and _EMPTY in self.state.notes:
-            if ancestry.ancestor_at(group_step := step + self.state.notes[_EMPTY]):
+        if step != self._restored_step and EMPTY_STEPS in self.state.notes:
+            if ancestry.ancestor_at(group_step := step + self.state.notes[EMPTY_STEPS]):
                 step = group_step  # The program gave the `step` of a worker that has closed.
             else:  # The program counts steps in its own way.
-                del self.state.notes[_EMPTY]
+                del self.state.notes[EMPTY_STEPS]
         self._modes.train()
         self._max_norms.enforce(self._max_norms.names)
         return super()._found(config, size, step)
@@ -287,7 +286,7 @@ class Replica(Scheme):
             undo_backoffs(self._scaler, self.sampler.advance(update, applied=finite))
         self.had_no_batch = empty and not self._used_up_a_batch()
         if self.had_no_batch:
-            self.state.notes[_EMPTY] = self.state.notes.get(_EMPTY, 0) + 1
+            self.state.notes[EMPTY_STEPS] = self.state.notes.get(EMPTY_STEPS, 0) + 1
         else:
             self._step_schedulers(step := self.counted(update.step))
             if self._after_step:
