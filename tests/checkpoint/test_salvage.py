@@ -57,7 +57,9 @@ def test_what_a_person_might_choose_is_saved(held, saved):
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
     found = {
-        name: SimpleNamespace(name=name, held=None, group=GroupStatus(name, Traffic(), run="x"))
+        name: SimpleNamespace(
+            name=name, held=None, report=None, group=GroupStatus(name, Traffic(), run="x")
+        )
         for name in ("sound", "hung")
     }
 
@@ -81,7 +83,9 @@ def test_a_worker_that_is_replaced_during_the_survey_is_not_weighed(monkeypatch,
         group = GroupStatus(
             name, Traffic(), run_id.encode().hex(), True, step, stall_cause="majority"
         )
-        return SimpleNamespace(name=name, unit="step", group=group, trainer={}, held=held)
+        return SimpleNamespace(
+            name=name, unit="step", group=group, trainer={}, held=held, report=None
+        )
 
     first = {"here": status("a", "x", 3), "there": status("b", "x", 3)}
     then = {"here": status("a", "x", 3, (3, b"a")), "there": status(name, run_id, 3, (3, b"a"))}

@@ -324,6 +324,21 @@ def test_a_schedule_may_jump_beside_a_wild_worker(sound):
     assert counted == {*sound}
 
 
+def test_a_round_of_nothing_but_rounding_errors_gets_nobody_held():
+    group = Group("abc").settle()
+    for _ in range(PARTS + 2):
+        group.sync(a=0.005, b=0.005, c=0.005)
+    assert group.sync(a=1.0, b=0.005, c=0.005) == {*"abc"}
+
+
+def test_the_first_to_offer_a_part_that_moves_far_more_waits_for_the_others():
+    group, quiet, loud = Group("ab"), Offered(1.0, 10), Offered(20.0, 10)
+    group.sync(a=1.0, b=1.0)
+    first = {"a": Claim(loud, True, loud), "b": Claim(largest=quiet, coming=True)}
+    assert judge(group.memory, 1, first) == (group.memory, True, {}, (), {}, (), (), False, ())
+    assert not judge(group.memory, 1, dict.fromkeys("ab", first["a"])).put_off
+
+
 def test_a_spike_that_was_held_back_excuses_no_other_workers():
     group = Group("abc").settle()
     group.sync(a=1.0, b=1.0, c=400.0)

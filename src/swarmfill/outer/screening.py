@@ -104,6 +104,9 @@ class Memory(NamedTuple):
     medians: tuple[Offered, ...]
     """For each part, the median of the last offers that counted."""
     standings: Mapping[str, Standing] = {}
+    earlier: tuple[Offered, ...] = ()
+    """The largest median of each of the last two rounds. With sparse data, all offers of a round
+    may hold nothing but rounding errors."""
 
     @classmethod
     def of(cls, parts: int, stored: Mapping[str, Any] | None = None) -> Memory:
@@ -111,12 +114,14 @@ class Memory(NamedTuple):
         if not stored:
             return cls((Offered(),) * parts)
         standings = {name: Standing(*each) for name, *each in stored["standings"]}
-        return cls(tuple(Offered(*each) for each in stored["medians"]), standings)
+        earlier = tuple(Offered(*each) for each in stored.get("earlier", ()))
+        return cls(tuple(Offered(*each) for each in stored["medians"]), standings, earlier)
 
     def plain(self) -> dict[str, Any]:
         return {
             "medians": [list(each) for each in self.medians],
             "standings": [[name, *each] for name, each in self.standings.items()],
+            "earlier": [list(each) for each in self.earlier],
         }
 
     def among(self, members: Collection[str]) -> Memory:
@@ -135,7 +140,11 @@ class Memory(NamedTuple):
 
     def scaled(self, factor: float) -> Memory:
         """For a restore under which the same moves have sizes so many times as large."""
-        return self._replace(medians=tuple(Offered(size * factor, n) for size, n in self.medians))
+        medians, earlier = (
+            tuple(Offered(size * factor, steps) for size, steps in each)
+            for each in (self.medians, self.earlier)
+        )
+        return self._replace(medians=medians, earlier=earlier)
 
     def with_new_parts(self, sources: Sequence[Sequence[int]]) -> Memory:
         """`sources` lists, for each new part, the old ones that it overlaps."""
@@ -283,6 +292,8 @@ def judge(
             cleared.append(name)
         elif (name in held or name in spoilers) and not before.held:
             named[name] = size / usual(steps, power)
+    if spoilers and _is_unexplored(memory, part, voters):
+        return Screening(memory, put_off=True)
     if spoilers or deferred or (cleared and dealt):
         # The others' offers are judged again, and must not count twice in their streaks.
         left_out = {*held, *spoilers, *deferred}
@@ -293,7 +304,8 @@ def judge(
         return Screening(after, True, held, (), named, tuple(cleared), clipped, False, deferred)
     medians = list(memory.medians)
     medians[part] = statistics.median_low(sound) if sound else medians[part]
-    after = Memory(tuple(medians), standings)
+    earlier = (*memory.earlier[-1:], max(medians)) if part == parts - 1 else memory.earlier
+    after = Memory(tuple(medians), standings, earlier)
     void = bool(clipped) and all(name in clipped for name in offers)
     return Screening(after, False, held, vouched, named, tuple(cleared), clipped, void)
 
@@ -333,6 +345,13 @@ def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
     known = [claim.largest.size for claim in voters.values() if claim.largest.size]
     coming = sum(claim.coming and not claim.largest.size for claim in voters.values())
     return bool(known and coming) and (len(known) <= coming or max(known) > FACTOR * min(known))
+
+
+def _is_unexplored(memory: Memory, part: int, voters: Mapping[str, Claim]) -> bool:
+    """Whether a part's first verdict must wait for more offers. All may move that part far more."""
+    claims = [claim for name, claim in voters.items() if not memory.holds(name, claim.life)]
+    coming = sum(claim.coming and not claim.offer for claim in claims)
+    return not memory.medians[part].size and coming >= max(sum(bool(c.offer) for c in claims), 1)
 
 
 def _yardsticks(
@@ -382,9 +401,11 @@ def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int, float]
     def median(steps: int, power: float) -> float:
         def scaled(vote: Offered) -> float:
             ratio = max(steps, 1) / (vote.steps or 1)
-            return vote.size * max(ratio, math.pow(ratio, power))
+            # `pow` may round otherwise on another processor.
+            return vote.size * max(ratio, {0: 1.0, 0.5: math.sqrt(ratio), 1: ratio}[power])
 
-        return _median([size for each in votes if (size := max(map(scaled, each)))])
+        sizes = [size for each in votes if (size := max(map(scaled, each)))]
+        return max([_median(sizes), *map(scaled, memory.earlier)])
 
     return median
 

@@ -95,3 +95,14 @@ def test_a_step_that_spans_many_syncs_stages_the_parts_that_have_waited_longest(
             patch.setattr(thread._pace, "syncs_ahead", lambda *_: 30)
             patch.setattr(thread, "share", (0, 2))
             assert thread.wanted(0, 0, work) == [0, 1, *range(16, 30)]
+
+
+@each_scheme
+def test_work_that_would_overflow_the_sum_is_not_kept(configs, scheme):
+    model, optimizer = tally(1)
+    with MAKERS[scheme](model, optimizer).found(configs[0]) as worker:
+        model[0].data[0, 0, 0] = 1e37
+        while worker.step < 16:
+            model[0].sum().backward()
+            commit = worker.commit()
+    assert commit.contributors and model[0].max() < 0

@@ -28,12 +28,22 @@ def all_finite(values: Iterable[object]) -> bool:
             if array.dtype.kind == "f" and not np.isfinite(array).all():
                 return False
         if isinstance(value, torch.Tensor) and value.is_floating_point():
-            dense = value._values() if value.is_sparse else local(value)
-            tensors.append(dense if dense.itemsize > 1 else dense.float())
+            tensors.append(_dense(value))
     # The norm of finite values can overflow, so only a finite norm settles it.
     return bool(torch.nn.utils.get_total_norm(tensors).isfinite()) or all(
         tensor.isfinite().all() for tensor in tensors
     )
+
+
+@torch.no_grad()
+def norm_of(tensors: Iterable[torch.Tensor]) -> float:
+    """Of this rank's rows. It may overflow although all values are finite."""
+    return float(torch.nn.utils.get_total_norm(list(map(_dense, tensors))))
+
+
+def _dense(tensor: torch.Tensor) -> torch.Tensor:
+    dense = tensor._values() if tensor.is_sparse else local(tensor)
+    return dense if dense.itemsize > 1 else dense.float()
 
 
 class SeededGuard:

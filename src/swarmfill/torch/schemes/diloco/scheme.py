@@ -18,11 +18,11 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill import shortage
 from swarmfill.config import Config, require_whole
-from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Lender, staying
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer import buffers, momentum
+from swarmfill.outer.excuses import Excuse, Excuses
 from swarmfill.outer.notes import notes_of
 from swarmfill.outer.screening import Memory, Offered, Screening, announce, ceiling, judge
 from swarmfill.outer.weighing import weight_of_offer
@@ -135,8 +135,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """With no sampler, the masters from which a trainer began whose round ended without it."""
         self._done = self._used = self._moves = self._group_step = 0
         self._length = inner_steps
-        self._mark = 0.0
-        """The largest offer that was held back from any of this round's batches."""
+        self._excuse, self._excuses = Excuse(), Excuses()
         self._weight = self._losses = self._losses_weight = 0.0
         if self.team:
             self.team.attach(self, weights.replicated.values())
@@ -187,9 +186,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if self._sync_thread.over:
             return self._finish_step(self._sync_thread, used=False)
         moves = any(param.grad is not None for param in self._inner.params.values())
-        mark = quarantine.held_size(self._borrower.in_hand)
+        batch = self._borrower.in_hand
         if used := self._step_inner(core, loss, self._idle):
-            self._moves, self._mark = self._moves + moves, max(self._mark, mark)
+            excuse = self._excuses.of_step(batch, self._inner.gradient_norm())
+            self._moves, self._excuse = self._moves + moves, self._excuse.plus(excuse)
             self._weight, self._used = self._weight + weight, self._used + 1
             self._sync_thread.pending = not self.sampler
             if loss is not None and math.isfinite(loss):
@@ -293,7 +293,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
-        self._keep_missed_work(update, screening)
+        self._keep_missed_work({*update.contributors, *spoiled, *screening.memory.held})
         applied = not screening.void and self._step_outer(update)
         if applied and self._averaged.group is not None:
             senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
@@ -317,11 +317,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if self._sync_thread:
             self._sync_thread.ended(update.contributors, applied, screening)
 
-    def _keep_missed_work(self, update: Update, screening: Screening) -> None:
+    def _keep_missed_work(self, judged: set[str]) -> None:
         """No sampler would deal those steps again, so they go out with the trainer's next round."""
         thread = self._sync_thread
         has_work = thread and thread.in_round and self._weight and not self.sampler
-        if has_work and self._core.name not in (*update.contributors, *screening.memory.held):
+        if has_work and self._core.name not in judged:
             masters = self._vector.params
             self._missed = shortage.patiently(lambda: [each.detach().clone() for each in masters])
 
@@ -442,7 +442,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             vector.counts[:] = self._averaged.offer()
             moved = float(np.abs(vector.counts).max(initial=0))
         weight = weight_of_offer(self._weight, self._used, self._inner_steps, bool(self.sampler))
-        return Offer(vector.whole(), weight, False, report, offered, self._mark, moved)
+        return Offer(vector.whole(), weight, False, report, offered, self._excuse.size, moved)
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
         """Starts the next round, and returns whether the state was reloaded meanwhile."""
@@ -458,7 +458,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             if end.renew:
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, thread.share, round.finished
-            self._done, self._mark, self._failed = 0, 0.0, False
+            self._done, self._excuse, self._failed = 0, Excuse(), False
             self._length = length(round.steps, self._inner_steps)
             self._losses = self._losses_weight = 0.0
             if not kept:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
@@ -26,7 +27,7 @@ from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
 from swarmfill.torch.schemes.local.schedules import Schedules
 from swarmfill.torch.schemes.local.ties import twins_among
 from swarmfill.torch.schemes.scaling import expects_overflow, undo_backoffs, unscale, update_scale
-from swarmfill.torch.state.finite import all_finite
+from swarmfill.torch.state.finite import all_finite, norm_of
 from swarmfill.torch.state.sharding import local
 from swarmfill.torch.state.weights import Weights
 
@@ -83,6 +84,7 @@ class Inner:
         """Settings that every worker must share, since no join or restore sets a reference."""
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
+        self._norm = 0.0
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
@@ -107,9 +109,11 @@ class Inner:
         scaler = self.scaler
         gradients = [param.grad for param in self.stepped.values() if param.grad is not None]
         if not gradients:
+            self._norm = 0.0
             return True
         unscale(scaler, self._optimizers)
-        if finite := self.agree(all_finite(gradients)):
+        self._norm = norm_of(gradients)
+        if finite := self.agree(math.isfinite(self._norm) or all_finite(gradients)):
             if self._clip_norm:
                 torch.nn.utils.clip_grad_norm_(self.stepped.values(), self._clip_norm)
             if muted:
@@ -125,6 +129,10 @@ class Inner:
             )
         update_scale(scaler, finite or not backs_off, gradients[0].device)
         return finite
+
+    def gradient_norm(self) -> float:
+        """Of the last step, before any clipping."""
+        return self._norm
 
     def zero_grad(self) -> None:
         self._watch.take(self.stepped)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmfill.outer import buffers
+from swarmfill.outer.excuses import Excuse
 from swarmfill.outer.header import Entry
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
@@ -24,12 +25,11 @@ class Work(NamedTuple):
     weight: float = 0.0
     moves: int = 0
     """Those of the steps that had a gradient."""
-    mark: float = 0.0
-    """The largest offer that was held back from any of their batches."""
+    excuse: Excuse = Excuse()
 
     def plus(self, other: Work) -> Work:
         sums = self.steps + other.steps, self.weight + other.weight, self.moves + other.moves
-        return Work(*sums, max(self.mark, other.mark))
+        return Work(*sums, self.excuse.plus(other.excuse))
 
 
 @dataclass
@@ -82,7 +82,7 @@ class Offers:
         if not (staged and offer) or staged.spoiled:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
-        claim = self._history.claim(part, Offered(offer.size, work.moves), work.mark)
+        claim = self._history.claim(part, Offered(offer.size, work.moves), work.excuse.size)
         held, deferred = memory.holds(self._name, claim.life), memory.defers(self._name, claim.life)
         self.are_plain &= not (held or deferred)
         if offer.size and (deferred or (held and self._dealt)):

@@ -18,12 +18,12 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
-from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.net import forks
 from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.excuses import Excuses
 from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
 from swarmfill.outer.passes import blocks_in
@@ -176,7 +176,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._idle_steps = 0
         """How many of the commits in `_step` were a drain's, which the program does not count."""
         self._waited_s = self._round_began = 0.0
-        self._work = [Work()] * schedule.parts
+        self._work, self._excuses = [Work()] * schedule.parts, Excuses()
         self._copied: set[int] = set()
         """The parts that have been copied into the model, and not checked since."""
         self._late: dict[int, torch.Tensor | None] = {}
@@ -323,7 +323,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         batch = self._borrower.in_hand
         carried = batch.mask if batch else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
-            step = Work(1, weight, int(not idle), quarantine.held_size(batch))
+            excuse = self._excuses.of_step(batch, inner.gradient_norm())
+            step = Work(1, weight, int(not idle), excuse)
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(step)
         self._trained_to = self.step_of(core) + 1
