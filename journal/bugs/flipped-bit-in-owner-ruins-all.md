@@ -11,7 +11,7 @@ weights times the highest peak, gives a step with no contributor, and an error i
 
 A check for finite values alone was the first plan. It misses the usual ruin: the same bit turns 0.01 into
 about 3e36. Summing again lost to skipping the step, since the flip may be in a stored gradient, where it
-would come back. A flip that stays within the bound is still applied, alike by everybody.
+would come back. [Checksums](small-flip-in-a-sum-is-applied.md) find a flip that stays within the bound.
 
 It costs the proposer two more passes over each update, beside its hash. That was not measured. The lost
 gradients are reported as late.

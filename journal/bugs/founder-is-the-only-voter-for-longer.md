@@ -1,17 +1,19 @@
-# The founder's death in a run's first seconds stops it, if most other founders are hidden
+# The founder's death in a run's first seconds stopped it, if most other founders were hidden
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
-**Found by** an independent test of the fixes to the group, by a model. Of four founders one was hidden, and the first was killed 0.7 s
-after the last was admitted. The run needed `recover`, where at 028297a it went on.
+**Found by** an independent test of the fixes to the group, by a model. With three open founders and nine hidden ones in nine labs, the
+first was killed 0.7 s after the last was admitted, and the run needed `recover`.
 
-**Cause.** [Trying the founders](hidden-founders-take-seats.md) left the first with the only vote for up to 2.5 s.
+**Cause.** [Trying the founders](hidden-founders-take-seats.md) left the first with the only vote. So the run began without the trials
+once three founders could be dialled, and seated the others untried.
 
-**Partly fixed.** The run does not wait for the trials once three founders can be dialled. The others are then seated untried, as at
-028297a, and the case above passes. With three open founders and nine hidden ones in nine labs, a death before the trials have ended
-still stops the run. With fewer than three open founders, the first still votes alone until then.
+**Fix.** Founders are now [seated as they answer](founder-votes-alone-while-it-waits.md), so the start can wait for every trial. With
+fewer than three that have answered, the first still votes alone, as in any pair. Of more than about 50 founders that arrive together,
+the last may still be seated before their knock.
 
-**Tried.** Seating the untried last passed that case too. But where all are open and arrive together, the first seats then went to the
-nearest region, and two tests of a lost region or majority failed.
+**What lost.** Seating the untried last, in the founding's one record, gave the first seats to the nearest region.
+
+**Cost.** A founding with a hidden member always waits for its trial, up to 2.5 s.
 
 **Test.** `tests/lab/simulator/test_founding.py::test_the_founder_may_die_while_the_last_founders_are_being_tried`

@@ -8,7 +8,7 @@ other voters could not reach each other, the run needed `swarmfill recover`.
 **Cause.** The founding record seated the founders before any had been tried.
 
 **Fix.** The founder knocks at each as soon as it is admitted. With three or more, the run begins when each has answered, is found
-hidden, or has been a member for 2.5 s. It [does not wait](founder-is-the-only-voter-for-longer.md) once three can be dialled.
+hidden, or has been a member for 2.5 s.
 
 **What lost.** Leaving the vote with the founder during the trials survives less. Ordering founders by age gives up the spread over regions.
 

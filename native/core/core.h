@@ -278,6 +278,7 @@ PyObject *copy_strided(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);
+PyObject *project(PyObject *module, PyObject *args);
 PyObject *copy_floats(PyObject *module, PyObject *args);
 PyObject *accept_stream(PyObject *module, PyObject *fd);
 PyObject *set_pace(PyObject *module, PyObject *rate);

@@ -109,6 +109,42 @@ PyObject *copy_floats(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(peak);
 }
 
+enum { LANES = 16 };
+
+static inline float with_random_sign(float value, uint32_t place) {
+    uint32_t hash = place * 0x9e3779b1;
+    return (Word){(Word){.value = value}.bits ^ ((hash ^ hash >> 15) * 0x85ebca6b & 1u << 31)}.value;
+}
+
+WIDE static void project_floats(const Value *values, size_t count, uint32_t first, double *amount, double *squares) {
+    double amounts[LANES] = {0}, squared[LANES] = {0};
+    size_t whole = count - count % LANES;
+    for (size_t start = 0; start < whole; start += RUN_VALUES) {
+        float run[RUN_VALUES];
+        uint32_t length = LESSER(whole - start, (size_t)RUN_VALUES), place = first + start;
+        for (uint32_t at = 0; at < length; at++) run[at] = with_random_sign((values + start)[at], place + at);
+        for (const float *next = run; next < run + length; next += LANES)
+            for (int lane = 0; lane < LANES; lane++) amounts[lane] += next[lane];
+        for (const float *next = run; next < run + length; next += LANES)
+            for (int lane = 0; lane < LANES; lane++) squared[lane] += (double)next[lane] * next[lane];
+    }
+    for (int lane = 0; lane < LANES; lane++) *amount += amounts[lane], *squares += squared[lane];
+    for (size_t at = whole; at < count; at++)
+        *amount += with_random_sign(values[at], first + at), *squares += (double)values[at] * values[at];
+}
+
+PyObject *project(PyObject *module, PyObject *args) {
+    Py_buffer values;
+    unsigned int first;
+    double amount = 0, squares = 0;
+    if (!PyArg_ParseTuple(args, "y*I", &values, &first)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    project_floats(values.buf, values.len / sizeof(float), first, &amount, &squares);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&values);
+    return Py_BuildValue("dd", amount, squares);
+}
+
 /* One step of SplitMix64. */
 static inline uint64_t mixed(uint64_t word) {
     word += 0x9e3779b97f4a7c15;

@@ -35,6 +35,12 @@ def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, st
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
     """Returns the largest magnitude among them, or NaN if one is."""
 
+def project(values: bytes | memoryview, first: int, /) -> tuple[float, float]:
+    """The sum of float32 values with a random sign for each place, and the sum of their squares.
+
+    The places count from `first`.
+    """
+
 def sync_offer(
     variant: str,
     threads: int,

@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from swarmfill.group import events
-from swarmfill.group.allreduce import sums
+from swarmfill.group.allreduce import checksums, sums
 from swarmfill.group.io import exchanger
 from tests.group import rig
 
@@ -33,7 +33,7 @@ def flip_in_an_owner(monkeypatch, flip):
     monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
 
 
-@pytest.mark.parametrize("value", [np.nan, 3e36])
+@pytest.mark.parametrize("value", [np.nan, 3e36, TOTAL + 1])
 @pytest.mark.parametrize(
     ("spoil", "striped_bytes"), [(flip_in_a_tree, events.STRIPED_BYTES), (flip_in_an_owner, 4)]
 )
@@ -64,5 +64,62 @@ def test_a_sum_that_its_gradients_cannot_have_given_is_left_out(
     )
     spoil(monkeypatch, flip)
     totals = [np.frombuffer(each.payload, np.float32) for each in uvloop.run(play())]
-    assert all((each <= TOTAL).all() for each in totals)
+    assert all(len(np.unique(each)) <= 1 and (each <= TOTAL).all() for each in totals)
     assert "cannot have given" in caplog.text
+
+
+def flip_in_waiting_rows(monkeypatch, flip):
+    add = exchanger.SumJob.add
+
+    def added(job, stripes):
+        for name in job.exchange.duties[stripes[0]].feeders:
+            flip(job.staging[job.places[stripes[0], name] :])
+        add(job, stripes)
+
+    monkeypatch.setattr(exchanger.SumJob, "add", added)
+
+
+@pytest.mark.parametrize("spoil", [flip_in_an_owner, flip_in_waiting_rows])
+def test_the_lowest_bit_of_a_quantized_sum_is_found(tmp_path, monkeypatch, caplog, spoil):
+    pending, rows = [], (b"\x80\x3f" + b"\xf0" * 32) * 20_000
+
+    def flip(stripe):
+        if pending:
+            stripe[5] ^= pending.pop()
+
+    def quantized(step, weight, _):
+        return events.Contribute(step, weight, rows, peak=7.5, root=b"alike")
+
+    async def play():
+        group = rig.Group(tmp_path)
+        workers = await group.found(3, "quantized4")
+        assert "cannot have given" not in caplog.text
+        pending.append(1)
+        await group.until(lambda: not pending)
+        await group.train(workers)
+        await group.train(workers)
+        for worker in workers:
+            worker.kill()
+
+    monkeypatch.setattr(
+        rig, "events", types.SimpleNamespace(**vars(events) | {"Contribute": quantized})
+    )
+    spoil(monkeypatch, flip)
+    uvloop.run(play())
+    assert caplog.text.count("cannot have given") == 1
+
+
+@pytest.mark.parametrize("members", [1, 3, 160])
+@pytest.mark.parametrize("scale", [1e-42, 1e-20, 1.0, 1e30])
+@pytest.mark.parametrize("size", [1, 17, 30_001])
+def test_rounding_is_never_taken_for_a_flip(members, scale, size):
+    chance = np.random.default_rng(size)
+    for make in (chance.standard_normal, lambda size: np.full(size, 0.1)):
+        total, entries = np.zeros(size, np.float32), []
+        for weight in chance.uniform(0.1, 9, members):
+            gradient = (make(size) * scale).astype(np.float32)
+            total += gradient * np.float32(weight)
+            entries.append(checksums.of_values(gradient.data, weight))
+        halves = (total[: size // 2], 0), (total[size // 2 :], size // 2 * 4)
+        taken = sum(checksums.of_values(each.data, 1.0, start)[0] for each, start in halves)
+        assert checksums.balance([*entries, (-taken, 0.0)])

@@ -112,6 +112,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """The hashes of the holders' totals. There is only one, unless a bit has flipped."""
     stuck: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)] = ()
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
+    checksums: dict[Count, tuple[float, float]] = {}
+    """By rank, the entry of each member that has done its share of the sum."""
 
 
 class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -287,6 +289,8 @@ class Part(Message, frozen=True):
     setup_s: Seconds = 0.0
     timings: dict[Count, Timing] = {}
     """By rank, for the trainers that have given one."""
+    checksums: dict[Count, tuple[float, float]] = {}
+    """By rank, the entry of each gradient that is summed on this way."""
 
 
 class Offer(Message, frozen=True):

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.checksums import Entry
 from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import Contribute
 from swarmfill.group.exchange import Exchange
@@ -46,6 +47,8 @@ class Headway(NamedTuple):
     """How long its link takes to send and to receive one update, or 0 while that is unknown."""
     stuck: tuple[str, ...] = ()
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
+    checksum: Entry | None = None
+    """Once it has done its share of the sum."""
 
 
 class Attempts:
@@ -189,6 +192,9 @@ class Attempts:
         rates = {rank: rate for each in below for rank, rate in each.rates.items()}
         if self.headway.summed and self.headway.rate and context.ranked:
             rates[context.topology.rank[me]] = self.headway.rate
+        checksums = {rank: entry for each in below for rank, entry in each.checksums.items()}
+        if self.headway.checksum and context.ranked:
+            checksums[context.topology.rank[me]] = self.headway.checksum
         digests = [summed.digest] if (summed := self.headway.summed) else []
         digests += (digest for each in below for digest in each.digests)
         return Tally(
@@ -200,7 +206,17 @@ class Attempts:
             rates,
             tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
             tuple(stuck[:MAX_CLOGGED]),
+            checksums,
         )
+
+    def checksums(self) -> list[Entry]:
+        """For the leader: its own entry and every contributor's, or none while one is missing."""
+        context, own = self._context, self.headway.checksum
+        tallies = self.tallies(context.peers.table.values())
+        known = {rank: entry for each in tallies for rank, entry in each.checksums.items()}
+        ranks = int.from_bytes(self.plan.contributors, "little") if self.plan else 0
+        others = [rank for rank in bits.ranks(ranks) if context.view.slots[rank] != context.me.name]
+        return [own, *(known[rank] for rank in others)] if own and known.keys() >= {*others} else []
 
     def is_seconded(self) -> bool:
         """Whether another member holds the same total as this one."""

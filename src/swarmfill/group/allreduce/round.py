@@ -11,6 +11,8 @@ import math
 import msgspec
 
 from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
+from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum, peak_of
 from swarmfill.group.context import Context
@@ -159,7 +161,13 @@ class Round:
         weight, _, payload = collection.total().total(kind)
         striped = view.is_striped(kind.length)
         peak = self.attempts.headway.peak if striped else peak_of(payload, view.reduction)
-        return peak < _ROUNDING * weight * (collection.peak or math.inf) + _TRIFLE
+        if peak >= _ROUNDING * weight * (collection.peak or math.inf) + _TRIFLE:
+            return False
+        if striped:
+            return checksums.balance(self.attempts.checksums())
+        total = collection.total()
+        given = (total.checksums.get(rank, (0.0, 0.0)) for rank in bits.ranks(total.kinds()[kind]))
+        return checksums.balance([*given, (-checksums.of_values(payload)[0], 0.0)])
 
     def better_lift(self, kind: Kind | None) -> int | None:
         """For the leader: the view's next `lift`, if a mean would be inexact with the present."""

@@ -11,6 +11,7 @@ import msgspec
 from swarmfill import shortage
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
+from swarmfill.group.allreduce import checksums
 from swarmfill.group.events import STRIPED_BYTES, UNIT_BYTES, Contribute, Flaw, Reduction
 from swarmfill.group.log.records import Payload
 from swarmfill.group.messages import Kind, Lot, Part, Timing
@@ -65,6 +66,7 @@ class Sum:
         """The most that any of them needs for a scrub range, however narrow."""
         self.notes: dict[int, bytes] = {}
         self.timings: dict[int, Timing] = {}
+        self.checksums: dict[int, checksums.Entry] = {}
 
     @classmethod
     def of(
@@ -82,8 +84,10 @@ class Sum:
         total.timings = {} if timing == Timing() else {rank: timing}
         striped = total._mean and len(payload) >= striped_bytes
         piece: Payload = b"" if striped else payload
-        if total._mean and piece and contribution.weight != 1:
-            piece = _scaled(payload, contribution.weight)
+        if total._mean and piece:
+            total.checksums = {rank: checksums.of_values(payload, contribution.weight)}
+            if contribution.weight != 1:
+                piece = _scaled(payload, contribution.weight)
         length = contribution.length if flaw else len(payload)
         kind = Kind(
             contribution.root or contribution.scrub_root, length if total._mean else 0, flaw
@@ -105,6 +109,7 @@ class Sum:
         total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
         total.applied, total.setup_s = bits.unpack(part.applied, size), part.setup_s
         total.notes, total.timings = dict(part.notes), dict(part.timings)
+        total.checksums = dict(part.checksums)
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
             raise ProtocolError("a part's sizes do not add up to its payload")
         for lot in part.lots:
@@ -135,6 +140,7 @@ class Sum:
             self.applied |= other.applied
             self.notes |= other.notes
             self.timings |= other.timings
+            self.checksums |= other.checksums
             self.hash_s = max(self.hash_s, other.hash_s)
             self.setup_s = max(self.setup_s, other.setup_s)
             for kind, lot in other._lots.items():
@@ -155,7 +161,11 @@ class Sum:
         skipped, proven, applied = map(bits.pack, (self.skipped, self.proven, self.applied))
         part = Part(round, False, skipped, tuple(lots), proven, self.hash_s, applied)
         part = msgspec.structs.replace(
-            part, notes=dict(self.notes), setup_s=self.setup_s, timings=dict(self.timings)
+            part,
+            notes=dict(self.notes),
+            setup_s=self.setup_s,
+            timings=dict(self.timings),
+            checksums=dict(self.checksums),
         )
         return part, _joined(data)
 

@@ -288,7 +288,9 @@ class Exchanger:
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
         stuck = tuple(name for name in clogged if job.outbound[name].is_stuck)
         rate, link_s = job.meter.rate, job.meter.seconds_for(len(job.update))
-        headway = Headway(moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck)
+        headway = Headway(
+            moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck, job.checksum
+        )
         self._host.on_headway(job.exchange, headway)
 
     async def _work(self, job: SumJob) -> None:
@@ -311,6 +313,7 @@ class Exchanger:
             future.add_done_callback(lambda _: stirred.set())
             return future
 
+        entering = beside(job.enter, job.exchange.contribution)
         while True:
             stirred.clear()
             for name, sink in job.sinks.items():
@@ -331,7 +334,8 @@ class Exchanger:
             if not hashing and (size := min(whole_bytes - hashed_bytes, most_bytes)):
                 hashing = beside(job.hash, job.update[hashed_bytes : hashed_bytes + size])
                 hashed_bytes, job.worked_bytes = hashed_bytes + size, job.worked_bytes + size
-            if not hashing and hashed_bytes == len(job.update):
+            if not hashing and hashed_bytes == len(job.update) and entering.done():
+                entering.result()
                 break
             if look_s >= 0.001 and not adding and whole_bytes < len(job.update):
                 await asyncio.sleep(look_s)

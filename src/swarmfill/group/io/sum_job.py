@@ -11,10 +11,11 @@ from collections import defaultdict, deque
 import xxhash
 
 from swarmfill import _native
+from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.stripes import Circuit, Ship
 from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
-from swarmfill.group.events import VALUE_BITS
+from swarmfill.group.events import VALUE_BITS, Contribute
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
@@ -71,6 +72,13 @@ class SumJob:
         self.worked_bytes = 0
         self.hasher, self.peak = xxhash.xxh3_128(), 0.0
         self.summed: Summed | None = None
+        self._is_leader = exchange.plan.leader == exchange.me.name
+        self._given: checksums.Entry | None = None
+        self._added = self._hashed_bytes = 0
+        self._taken = 0.0
+        self._adds_left = sum(
+            not self.in_place and bool(duty.feeders or not duty.parent) for duty in exchange.duties
+        )
         self.told_at = 0.0
         self.meter = LinkMeter()
         self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
@@ -172,6 +180,28 @@ class SumJob:
             _native.cede_pace(size_bytes)
         return size_bytes
 
+    @property
+    def checksum(self) -> checksums.Entry | None:
+        if not self._given or self._adds_left or (self._is_leader and not self.summed):
+            return None
+        return self._given[0] + self._added - self._taken, self._given[1]
+
+    def enter(self, own: Contribute | None) -> None:
+        if own is None:
+            self._given = 0.0, 0.0
+        elif self.in_place:
+            self._given = checksums.of_values(own.payload, own.weight)
+        else:
+            self._given = self._hash_stripes(memoryview(own.payload), 0, len(self.update)), 0.0
+
+    def _hash_stripes(self, rows: memoryview, start: int, stop: int) -> int:
+        """Those that end in this range."""
+        return sum(
+            checksums.of_rows(rows[duty.start : duty.stop], stripe)
+            for stripe, duty in enumerate(self.exchange.duties)
+            if start < duty.stop <= stop
+        )
+
     def add(self, stripes: list[int]) -> None:
         own, bits = self.exchange.contribution, VALUE_BITS[self.exchange.reduction]
         for stripe in stripes:
@@ -181,9 +211,17 @@ class SumJob:
                 place = self.places[stripe, name]
                 terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
             _native.add_up(self.update[start:stop], terms, bits, self.exchange.step)
+            self._added += checksums.of_rows(self.update[start:stop], stripe)
+            self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
+            self._adds_left -= 1
 
     def hash(self, total: memoryview) -> None:
         """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
         self.hasher.update(total)
-        if self.exchange.plan.leader == self.exchange.me.name:
+        start, self._hashed_bytes = self._hashed_bytes, self._hashed_bytes + len(total)
+        if self._is_leader:
             self.peak = max(self.peak, peak_of(total, self.exchange.reduction))
+            if self.in_place:
+                self._taken += checksums.of_values(total, start_bytes=start)[0]
+            else:
+                self._taken += self._hash_stripes(self.update, start, self._hashed_bytes)

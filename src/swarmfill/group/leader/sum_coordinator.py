@@ -247,6 +247,8 @@ class SumCoordinator:
         context = self._context
         if (context.active & ~round.attempts.holders).bit_count() > self._slow_links.most_resting():
             return False
+        if not round.attempts.checksums():
+            return False
         if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
             return False
         # A full link has no room for the whole copy that its member would ask for if it is last.
