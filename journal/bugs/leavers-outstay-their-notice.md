@@ -9,11 +9,10 @@ Subject: Group. Rank 1. Fixed.
 **Cause.** The answer to the roll call was queued behind the gradient.
 
 **Fix.** The proposer knocks at a member whose answer is overdue. A handshake on a new connection waits behind no payload, and a frozen
-process cannot complete one, so it counts as the answer.
+process cannot complete one, so it counts as the answer. An heir that cannot be dialled sends its answer on a connection of its own.
 
 **What lost.** Counting bytes as an answer after some seconds would again seat a frozen worker whose buffer takes longer to drain.
 
-**Cost.** A connection every 1.5 s to each overdue member. An heir that cannot be dialled is still waited for until its gradient has
-crossed.
+**Cost.** A connection every 1.5 s to each overdue member.
 
 **Test.** `tests/lab/simulator/test_last_step.py::test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_full`

@@ -1,12 +1,15 @@
-# A proposer whose link crawls holds up a run of small updates, and is not named
+# A proposer whose link crawled held up a run of small updates, and was not named
 
-Subject: Views. Rank 4. Open.
+Subject: Views. Rank 3. Fixed.
 
-**Found by** an independent test of slow links, by a model, in one run at each rate.
+**Found by** an independent test, by a model. Four workers had quantized updates of 0.2 MB, and the proposer's link fell to 1.2 Mbit/s
+with a queue of 3.5 s. Three steps a second became 0.2 to 0.5, for as long as that lasted.
 
-**How it shows.** Four streaming workers have updates of 0.2 to 0.5 MB. The proposer's link falls to 1.2 Mbit/s, with a queue of 3.5 s. One step stood still for 36 s, until the link was restored.
-At 4 Mbit/s, where 5.4 were needed, nobody was named in 33 s, and all waited for 16 s. No work was lost.
+**Cause.** Links were timed only in sums of 512 KiB or more, and blamed only from 256 KiB, since a busy host makes smaller ones look slow.
+See [slow members](../slow-members.md).
 
-**Cause,** by reading. Links are timed only in sums of 512 KiB or more, and blamed only from 256 KiB, since a busy host makes smaller ones look slow. See [slow members](../slow-members.md).
+**Fix.** A smaller update counts too if its link needs a second or more for it. The proposer is now named after 6 s, and the others are
+back at three steps a second.
 
-**Test.** None. In the simulator, four workers with updates of 0.2 MB are back at their pace a minute after the proposer's link falls to 4 Mbit/s.
+**Tests.** `tests/lab/simulator/test_slow_links.py::test_a_leader_is_blamed_for_a_small_update_only_if_its_link_crawls` and
+`tests/group/test_link_meter.py`

@@ -64,3 +64,9 @@ def test_only_a_slow_full_link_that_resends_overflows(monkeypatch, spell, resent
     meter = metered(monkeypatch, [spell], resent_share=resent_share)
     assert meter.overflows_below(40_000_000) == overflows
     assert not meter.overflows_below(0), "sums that trainers wait for are never paced"
+
+
+@pytest.mark.parametrize(("rate", "expected_s"), [(100_000, 2), (400_000, 0)])
+def test_a_small_update_is_timed_only_if_it_crawls(monkeypatch, rate, expected_s):
+    meter = metered(monkeypatch, [(5, rate, 4)])
+    assert meter.seconds_for(200_000)[0] == pytest.approx(expected_s)

@@ -14,6 +14,8 @@ MAX_REPORTED = 64
 NOTABLE_S = 0.15
 """A link that carries an update sooner is not reported."""
 
+CRAWLING_S = 1.0
+"""A link is blamed for a small update only if that takes so long. Less may be a busy host."""
 Times = Mapping[str, tuple[float, float]]
 """By member, up and down."""
 

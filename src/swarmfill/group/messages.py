@@ -205,6 +205,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     lab: Text = ""
     """From an undialable member: the first by name of itself and the undialable ones that it has
     dialled."""
+    lags: bool = False
+    """The sender is a standby that does not keep up with the updates that it receives."""
     is_short: bool = False
     """The sender has lately had no descriptor to spare, so it should not lead."""
     passed_over: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
@@ -334,6 +336,8 @@ class Aside(Message, frozen=True):
     record: Offer | Decided | None = None
     """The receiver's next record, if that has no update."""
     probe: tuple[Text, ...] = ()
+    present: Count = 0
+    """These two are as in `PeerState`."""
 
 
 class Start(Message, frozen=True):

@@ -229,6 +229,20 @@ def test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_fu
     assert {*view(world).voters} <= {"w3", "w4"} - {frozen}
 
 
+def test_leavers_hand_over_within_their_notice_to_a_hidden_heir_whose_uplink_is_full():
+    hidden = [Host(name, nat="lab") for name in ("h3", "h4")]
+    world = group([*hosts("abc"), *hidden], update_bytes=4_000_000)
+    take_steps(world, 12)
+    next_step(world)
+    slow_down(world, ["h3", "h4"], 0.002)
+    world.fault("two links", "are slow")
+    world.timeline.run(1.5)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name)
+    world.timeline.run(LEAVE_S)
+    assert {*view(world).voters} <= {"h3", "h4"}
+
+
 def test_a_kill_loses_what_was_still_queued():
     world = group("a", update_bytes=4_000_000)
     spare, step = with_a_slow_standby(world, 0.01)

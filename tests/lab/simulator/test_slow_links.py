@@ -250,3 +250,12 @@ def test_a_stable_standby_whose_link_is_slow_is_named_and_hands_the_lead_on():
     assert view(world).proposer != slow and statistics.mean(gaps_s(world, -5)) < 1.6 * usual_s
     slow_down(world, slow, 25)
     world.run_until(lambda: not view(world).slow_links, "it is still named")
+
+
+@pytest.mark.parametrize(("gbps", "is_named"), [(0.0012, True), (0.003, False)])
+def test_a_leader_is_blamed_for_a_small_update_only_if_its_link_crawls(gbps, is_named):
+    world, _, _ = slowed("w0", gbps, "aaaa", striped=True, update_bytes=200_000, period_s=0.4)
+    for each in world.live():
+        each.sidecar.node.context.heavy_bytes = 1 << 18  # The simulator takes all for heavy.
+    take_steps(world, 6)
+    assert ("w0" in view(world).slow_links) == is_named == (view(world).proposer != "w0")

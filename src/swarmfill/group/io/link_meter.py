@@ -9,6 +9,7 @@ from collections.abc import Mapping
 
 from swarmfill.group.allreduce.cells import MAX_SEATS
 from swarmfill.group.io.step_streams import Inbound, Outbound
+from swarmfill.group.link_times import CRAWLING_S
 
 _SAMPLE_S = 0.05
 _LONGEST_SAMPLE_S = 0.15
@@ -87,10 +88,8 @@ class LinkMeter:
 
         A low rate upwards is the link's own only if most of its streams were waiting at once.
         """
-        if size_bytes < _LEAST_TIMED_BYTES:
-            return 0.0, 0.0
         was_full = self._full_samples >= _LEAST_FULL_SAMPLES and self._up_rate
-        return (
-            size_bytes / self._up_rate if was_full else 0.0,
-            size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0,
-        )
+        up_s = size_bytes / self._up_rate if was_full else 0.0
+        down_s = size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0
+        least_s = CRAWLING_S * (size_bytes < _LEAST_TIMED_BYTES)
+        return up_s * (up_s >= least_s), down_s * (down_s >= least_s)

@@ -15,7 +15,7 @@ from swarmfill.group.allreduce.cells import Cell
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.leader.eviction import Inquiry
-from swarmfill.group.link_times import DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
+from swarmfill.group.link_times import CRAWLING_S, DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
 from swarmfill.group.messages import StripePlan, Timing
 
 _SLOWER, _FAR_SLOWER = 1.5, 3.0
@@ -129,9 +129,8 @@ class SlowLinks:
         links = dict(view.slow_links)
         self._rests_until = {n: at for n, at in self._rests_until.items() if n in links}
         self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
-        rests_s: dict[str, float] = {}
+        rests_s = self._rests_s(round, timings, size_bytes) if size_bytes else {}
         if self._is_heavy(size_bytes):
-            rests_s = self._rests_s(round, timings, size_bytes)
             rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
             rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
         self._summed_at = now if size_bytes else self._summed_at
@@ -219,6 +218,8 @@ class SlowLinks:
             if is_striped
             else self._by_tree(times, size_bytes)
         )
+        if not self._is_heavy(size_bytes):
+            outliers = {name: each for name, each in outliers.items() if each[0] >= CRAWLING_S}
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
         period_s = allowed_period_s(timings)
         share = max(_LEAST_SHARE, 1 / len(view.ranked))

@@ -15,7 +15,7 @@ import msgspec
 
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S, Peer
-from swarmfill.group.messages import Aside, Ballots, Decided, Envelope, Offer, Send, Vote
+from swarmfill.group.messages import Aside, Ballots, Decided, Envelope, Offer, PeerState, Send, Vote
 from swarmfill.group.paxos.acceptor import LogReplica
 
 _AGAIN_S = 1.5
@@ -32,10 +32,9 @@ def send(context: Context, replica: LogReplica) -> None:
     for peer in context.peers.table.values():
         if peer.gossip.taking and _is_held_up(context, peer):
             needed = peer.ballots and peer.ballots.index > peer.state.index
-            failed, probe = (peer.told.failed, peer.told.probe) if peer.told else ((), ())
-            record = _next_record(context, replica, peer)
-            news = failed, peer.ballots if needed else None, record, probe
-            told, told_at = peer.sent.get(Aside, (((), None, None, ()), -math.inf))
+            said, record = peer.told or PeerState(), _next_record(context, replica, peer)
+            news = said.failed, peer.ballots if needed else None, record, said.probe, said.present
+            told, told_at = peer.sent.get(Aside, (((), None, None, (), 0), -math.inf))
             if news != told or (any(news) and now - told_at > _AGAIN_S):
                 peer.sent[Aside] = news, now
                 # The news of a leaver's next incarnation is behind that payload too.
@@ -47,7 +46,9 @@ def send(context: Context, replica: LogReplica) -> None:
 def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
     """Takes in an aside. It is not echoed, or the payload that it overtook would seem lost."""
     if aside.at > peer.heartbeat_at:
-        peer.state = msgspec.structs.replace(peer.state, failed=aside.failed, probe=aside.probe)
+        peer.state = msgspec.structs.replace(
+            peer.state, failed=aside.failed, probe=aside.probe, present=aside.present
+        )
     if isinstance(aside.record, Offer):
         replica.take_offer(aside.record, b"")
     elif aside.record:
