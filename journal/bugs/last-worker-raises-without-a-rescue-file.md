@@ -6,6 +6,7 @@ Subject: Operators. Rank 1. Fixed.
 
 **How it showed.** Two trainers were killed while the third was on a batch, which then raised: 120 steps went with no
 file. In another test the sidecar of a lone member was killed, with the same result.
+In a third, a dropped worker woke as the last survivor, and its `commit` raised `WorkerClosed`.
 
 **Cause.** `close` never wrote a file, and a worker knew only the members of its last commit. An error while it put its
 state back also skipped the file in silence.

@@ -120,6 +120,18 @@ def test_late_saves_of_one_step_at_once_each_keep_their_url(bucket, monkeypatch)
     assert [*map(bucket.restored, named)] == [10, 10]
 
 
+def test_a_checkpoint_that_was_just_replaced_lets_no_unrelated_run_in(bucket):
+    def replace_first(method, path):
+        if identity in path and "list-type" in path:
+            bucket.proxy.meddle = lambda *_: None
+            bucket.save("x", 2, keep=0)
+
+    bucket.save("x", 1)
+    (identity,), bucket.proxy.meddle = bucket.data(), replace_first
+    assert bucket.save("Y", 8).disputed and bucket.save("Y", 9).disputed
+    assert bucket.restored() == 2
+
+
 def test_a_provider_with_no_bulk_delete_is_pruned(bucket):
     bucket.proxy.meddle = lambda method, path: 404 * (method == "POST")
     for step in 1, 2:

@@ -336,13 +336,16 @@ def test_a_save_lets_the_repair_begin_that_it_waits_for(lab, scheme):
     assert lab.results(started[-1]) == [lab.folder / "own"]
 
 
-def in_a_failed_repair(config, scheme, folder, early):
+def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
     job, name = Job(scheme, "plain"), config.credentials.name
     noticed, notice.WAIT_S = listen(), 0.1
 
     def refused(*_):
         job.replica.state.load(job.replica.state.capture().describe())
         engine._pull = refused_at_once
+        while is_silent:  # As a puller does while it waits for its donors.
+            engine._heed_notice()
+            time.sleep(0.02)
         refused_at_once()
 
     def refused_at_once(*_):
@@ -371,6 +374,15 @@ def in_a_failed_repair(config, scheme, folder, early):
         assert not early or job.step(worker).used is None
     tell(folder / "saved")
     return path
+
+
+@pytest.mark.parametrize("scheme", ["streaming", "diloco"])
+def test_a_notice_ends_a_repair_whose_donors_have_fallen_silent(lab, scheme):
+    configs = lab.config("a"), lab.config("b", "a")
+    started = [
+        lab.start(1, in_a_failed_repair, c, scheme, lab.folder, False, True) for c in configs
+    ]
+    assert lab.results(started[-1]) == [lab.folder / "own"]
 
 
 @pytest.mark.parametrize("early", [False, True])

@@ -1,18 +1,22 @@
 """No worker lets go of what may be the last copy without trying to keep it."""
 
 import contextlib
+import errno
 import os
 import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import swarmfill
 from swarmfill import headroom
+from swarmfill.group import events
 from swarmfill.net import files
 from swarmfill.net.authority import throwaway_run
 from swarmfill.worker.saving import backup, rescue
@@ -36,7 +40,7 @@ def step_in(place):
 class Machine:
     def __init__(self, folder):
         self.folder, self.keys = folder, throwaway_run(folder / "keys", "abc")
-        self.address = free_address()
+        self.address, self.change = free_address(), 1
 
     def worker(self, name="a", until=3, restored=None, **founding):
         """`a` founds, and the others join it."""
@@ -50,7 +54,9 @@ class Machine:
         )
         enter = swarmfill.found if is_founder else swarmfill.join
         weights = state["weights"]
-        worker = enter(state, lambda _: np.add(weights, 1, out=weights), config, **founding)
+        worker = enter(
+            state, lambda _: np.add(weights, self.change, out=weights), config, **founding
+        )
         while worker.step < until:
             worker.commit([1.0])
         return worker
@@ -151,6 +157,40 @@ def test_a_crash_after_each_restart_keeps_the_first_the_furthest_and_the_latest(
     assert machine.rescued() == [2, 5, 9]
 
 
+@pytest.mark.parametrize("ruin", [np.nan, 1e9])
+def test_a_ruined_state_does_not_replace_the_file_that_it_was_restored_from(machine, ruin):
+    restored = None
+    for step in 2, 5, 7:
+        machine.change = ruin if step == 7 else 1
+        with pytest.raises(IndexError), machine.worker(until=step, restored=restored):
+            raise IndexError
+        restored = max(rescue_files(machine.folder), key=os.path.getmtime)
+    assert len(rescue_files(machine.folder)) == 3
+
+
+def test_a_crash_at_one_step_of_each_new_run_leaves_two_files(machine):
+    for _ in range(4):
+        with pytest.raises(IndexError), machine.worker():
+            raise IndexError
+    assert machine.rescued() == [3, 3]
+
+
+def test_a_disk_that_refuses_the_file_passes_it_to_the_next(machine, monkeypatch):
+    def allocate_unless_over_quota(descriptor, start, size):
+        if "over-quota/" in str(Path(f"/proc/self/fd/{descriptor}").readlink()):
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        allocate(descriptor, start, size)
+
+    allocate = os.posix_fallocate
+    (first := machine.folder / "over-quota").mkdir()
+    monkeypatch.setenv("TMPDIR", str(first))
+    monkeypatch.setattr(backup, "_FOLDERS", (machine.folder,))
+    monkeypatch.setattr(os, "posix_fallocate", allocate_unless_over_quota)
+    with pytest.raises(IndexError), machine.worker():
+        raise IndexError
+    assert machine.rescued() == [3] and not [*first.iterdir()]
+
+
 def test_a_failed_save_at_the_end_leaves_a_rescue_file_though_the_program_ends_well(machine):
     with machine.worker() as worker, pytest.raises(swarmfill.SwarmfillError):
         worker.save(machine.folder / "unmounted/checkpoint")
@@ -200,3 +240,19 @@ def test_a_rescue_files_name_and_that_of_its_folder_are_synced(machine, monkeypa
         capture = engine.read(lambda capture: capture)
         path = rescue.write_damaged(engine._saver, 3, capture, lambda: {"weights": 3})
     assert synced[-2:] == [path.parent, machine.folder]
+
+
+def test_a_repair_waits_for_a_certificate_that_has_expired(machine, monkeypatch):
+    def refuse(*_):
+        raise swarmfill.CredentialsError("The certificate has expired.")
+
+    with machine.worker() as worker:
+        engine, receive = worker._engine, worker._engine.sidecar.receive
+        behind = [[events.Behind("it was paused", engine.life.run, ())]]
+        later_s = engine.credentials.identity.expires_at_s + 1
+        with monkeypatch.context() as patch:
+            patch.setattr(engine.sidecar, "receive", lambda s: (behind or [receive(s)]).pop())
+            patch.setattr(engine, "_pull", refuse)
+            patch.setattr(time, "time", lambda: later_s)
+            worker.poll()
+        assert not behind and step_in(worker.save(machine.folder / "checkpoint")) == 3

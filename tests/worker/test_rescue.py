@@ -1,6 +1,7 @@
 """The last holder of the state writes it to disk before the batch that may end it."""
 
 import contextlib
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -90,6 +91,21 @@ def test_it_is_deleted_when_the_worker_ends_well(run, status, stays):
         if status is not None:
             sys.exit(status)
     assert len(list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))) == stays
+
+
+@pytest.mark.parametrize("saves", [False, True])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_it_stays_when_the_worker_is_stopped_before_it_has_saved(run, number, saves):
+    before = signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    try:
+        run.host("b")
+        with pytest.raises((KeyboardInterrupt, SystemExit)), run.worker:
+            if saves:
+                run.worker.save(run.folder / "saved")
+            signal.raise_signal(number)
+    finally:
+        signal.signal(signal.SIGTERM, before)
+    assert len(rescue_files(run.folder)) == (not saves)
 
 
 def test_a_founder_that_has_seen_no_death_writes_none(run):

@@ -20,6 +20,7 @@ from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.descent import Descent
 from swarmfill.errors import (
+    CredentialsError,
     HandedOver,
     JoinRefused,
     LayoutMismatch,
@@ -66,6 +67,8 @@ T = TypeVar("T")
 
 MIN_BACKLOG_BYTES = 256 << 20
 _LOOK_FOR_DAMAGE_S = 1.0
+_SAVE_BEGINS_S = 30.0
+"""A program that has not begun to save so long after its repair was given up is not going to."""
 _DISPUTED = "This worker stops with a state that may be the right one"
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
 
@@ -141,7 +144,7 @@ class Engine:
         self._backup, self._cadence = Backup(), Cadence()
         self.means, self.meter = Means(), TrainingMeter()
         self._told_report: JoinReport | None = None
-        self._saved_at_s, self._has_announced_end = 0.0, False
+        self._has_announced_end = False
         self._published_step = self._kept_step = 0
         self._founded_step: int | None = None
         self._kept_outvoted = False
@@ -152,8 +155,8 @@ class Engine:
         self.on_revert: Callable[[], None] | None = None
         """Told when a repair has failed, and the state is whole again, as it was before."""
         self.paused: tuple[Flow[Any], effects.Effect, float] | None = None
-        self._waiting_since: float | None = None
-        """When the present call began, if a notice of preemption may end it."""
+        self._waiting_since = 0.0
+        """When the present call began."""
         self._abandoning = self._has_abandoned = False
         self.start = starts.under_way(config) or starts.Start()
         self._descents: dict[bytes, Descent] = {}
@@ -193,7 +196,10 @@ class Engine:
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
             self.rescue = rescue.Rescue(
-                self._saver, self.notice, lambda: self.life.standing, self._ending_series
+                self._saver,
+                self.notice,
+                lambda: self.life.standing,
+                rescue.series_of(self.life.name),
             )
             stack.callback(self.rescue.close)
             self._exit = stack.pop_all()
@@ -228,7 +234,7 @@ class Engine:
     ) -> T:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
-        self._waiting_since, has_applied, was_refused = since, False, False
+        self._waiting_since, has_applied, was_refused = time.monotonic(), False, False
         self._state_reader.is_lent = False
         try:
             effect = effect or next(flow)
@@ -240,12 +246,16 @@ class Engine:
                         has_applied = True
                     receives = isinstance(effect, effects.Receive)
                     if receives and (polls or at_once) and was_refused and self._saver.ready:
+                        self._abandoning = False
                         raise Paused  # Before any news, which could start the next try at once.
                     if isinstance(effect, effects.Receive) and (at_once or since is not None):
                         result = self._receive_or_pause(effect.timeout_s, since)
+                    elif isinstance(effect, effects.Receive) and self._may_yield_to_save:
+                        result = self._receive_or_yield(effect.timeout_s)
                     else:
                         result = self._perform(effect)
-                except JoinRefused as refusal:
+                except (JoinRefused, CredentialsError) as error:
+                    refusal = self._as_refusal(error)
                     refusal.state_changed |= self._torn
                     effect = flow.throw(refusal)
                 except StopIteration as stray:
@@ -328,7 +338,7 @@ class Engine:
     def save(self, path: Location, is_last: bool = False) -> Location:
         self._require_open()
         saved = self.rescue.save(path, bool(self.life.stalled), self.life.standing_by, is_last)
-        self._saved_at_s = time.time()
+        self.sidecar.tell(pipe.Saved(time.time()))
         notes.note_saved(notes.folder_of(self._config, self.life.name))
         return saved
 
@@ -363,10 +373,17 @@ class Engine:
         failed = isinstance(error, SystemExit) and bool(error.code)
         well = _is_orderly(error) and not failed
         is_interrupted = self.sidecar.was_interrupted and isinstance(error, WorkerClosed)
-        self.rescue.note_ending(well, not (well or is_interrupted or isinstance(error, HandedOver)))
+        crashed = not (well or is_interrupted or isinstance(error, HandedOver))
+        self.rescue.note_ending(well, crashed, isinstance(error, KeyboardInterrupt))
         if not self._has_announced_end and self._owner.is_here:
             self._has_announced_end = True
             self.sidecar.announce_end(well)
+
+    def interrupt(self) -> None:
+        if not self._has_announced_end and self._owner.is_here:
+            self._has_announced_end = True
+            self.sidecar.announce_end(True)
+        self.sidecar.interrupt()
 
     def note_used(self, given_at_s: float) -> None:
         """The run was alive when that gradient was given, which an update alone does not show."""
@@ -405,6 +422,15 @@ class Engine:
             f"{self.report.state_bytes:,}",
             ", ".join(self.report.bytes_by_source) or "its own arrays",
         )
+
+    def _as_refusal(self, error: JoinRefused | CredentialsError) -> JoinRefused:
+        """A worker that holds a state waits for a certificate that has expired to be renewed."""
+        if isinstance(error, JoinRefused):
+            return error
+        has_expired = time.time() > self.credentials.identity.expires_at_s
+        if self.life.is_joining or self.sidecar.failed or not has_expired:
+            raise error
+        return JoinRefused(str(error).rstrip("."))
 
     def _require_open(self) -> None:
         self._owner.require()
@@ -543,6 +569,28 @@ class Engine:
             if due:
                 raise Paused
 
+    @property
+    def _may_yield_to_save(self) -> bool:
+        return self._abandoning or (self._repairing and self._kept_run is not None)
+
+    def _receive_or_yield(self, timeout_s: float | None) -> Any:
+        """Waits for news in a repair that cannot pause, since another thread is the one to save.
+
+        Once a notice has ended that repair, the next try waits for the save.
+        """
+        if self._abandoning:
+            self._abandoning, give_up_at = False, time.monotonic() + _SAVE_BEGINS_S
+            while self.notice.presses(0.0) and self._saver.ready and time.monotonic() < give_up_at:
+                self.sidecar.require_alive()
+                time.sleep(notice.LOOK_EVERY_S)
+        end = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while True:
+            self._heed_notice()
+            left_s = max(end - time.monotonic(), 0.0)
+            news = self._perform(effects.Receive(min(left_s, notice.LOOK_EVERY_S)))
+            if news or not left_s:
+                return news
+
     def _pause_replay(self, since: float | None) -> None:
         """Checks for an overdue notice between two updates, since a lagging worker never waits."""
         self._heed_notice()
@@ -557,7 +605,7 @@ class Engine:
         """
         present = self._kept_run is not None and self._kept_run == self.life.run
         may = self._repairing and present and not self._has_abandoned
-        if may and self._waiting_since is not None and self.notice.is_overdue(self._waiting_since):
+        if may and self.notice.is_overdue(self._waiting_since):
             self._abandoning = True
             raise JoinRefused("a notice of preemption has come")
 
@@ -628,10 +676,6 @@ class Engine:
         proven = self._was_proven or self.life.verification.proven
         return b"" if proven else (self.life.run or b"") + self.credentials.name.encode()
 
-    def _ending_series(self) -> bytes:
-        """The second half of a run's id is the same in each run that continues it."""
-        return (self.life.run or b"")[8:] + self.credentials.name.encode()
-
     def _undo_repair(self, error: BaseException) -> None:
         """Puts the old state back as the worker stops.
 
@@ -689,10 +733,10 @@ class Engine:
         return hashing
 
     def _tell_figures(self, step: int) -> None:
-        figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
+        figures = {"step": step} | ({"join_s": self.report.join_s} if self.report else {})
         figures["entered_at_s"] = self._saver.entered_at_s
         figures |= self._cadence.figures() | {"parts": len(self._parts.names) if self._parts else 1}
-        figures |= dataclasses.asdict(self.statistics()) | {"saved_at_s": self._saved_at_s}
+        figures |= dataclasses.asdict(self.statistics())
         report, told, self._told_report = self.report, self._told_report, self.report
         join = join_of(report, time.time()) if report and report is not told else None
         self.sidecar.tell(pipe.Figures(figures, self.meter.read(time.monotonic()), join))
@@ -707,7 +751,6 @@ class Engine:
         # A repair tries again by itself, and has to hear meanwhile if the run has stopped.
         give_up_at = time.monotonic() + (self._config.founder_wait_s if self.life.is_joining else 0)
         while True:
-            self.credentials.renew()
             puller = self._open_puller(pull.run, self._pullers.donors(pull.run, pull.sources))
             try:
                 loaded = self._pulls.begin(puller, *terms)
@@ -727,7 +770,6 @@ class Engine:
     def _fetch_part(self, fetch: effects.FetchPart) -> Fetched:
         self._release_puller()
         self._account.begin_pull()
-        self.credentials.renew()
         try:
             puller = self._open_puller(self.life.run, self._pullers.holders())
             slow = events.Reloading(keeps_state=True)
@@ -792,7 +834,6 @@ class Engine:
 
     def _witness(self, witness: effects.Witness) -> tuple[int, list[bytes]]:
         self._hasher.start(self._state.capture())
-        self.credentials.renew()
         puller = self._pullers.current or self._open_puller(
             self.life.run, self._pullers.donors(self.life.run, witness.sources)
         )

@@ -152,10 +152,19 @@ class BucketDraft:
                 return each
         return None
 
+    def _current(self) -> Remote | None:
+        """One that another writer has just replaced and deleted must not pass for damaged."""
+        seen = None
+        while True:
+            self._catalog.refresh()
+            found = current(self._catalog.checkpoints)
+            if not found or found is seen or found.whole:
+                return found
+            seen = found
+
     def _ranked(self, contents: form.Contents, doubt: str) -> Remote:
         """Finishes the upload, and records how it compares with the current checkpoint."""
-        parts = self.store().finish()
-        self._catalog.refresh()
+        parts, old = self.store().finish(), self._current()
         others = self._catalog.checkpoints
         if contents.keep is None and (told := ranking.last_keep(others)) >= history.KEEP:
             contents = dataclasses.replace(contents, keep=told)
@@ -168,7 +177,7 @@ class BucketDraft:
             metadata=form.metadata_of(contents),
             parts=parts,
         )
-        new, old = Remote(self._bucket, manifest, contents), current(others)
+        new = Remote(self._bucket, manifest, contents)
         sound = (each for each in others if not each.manifest.objection)
         dispute, reason = ranking.verdict(new, old, doubt, self.rivalry.dispute, sound)
         replaces = [] if reason else sorted(self._catalog.ids())

@@ -28,6 +28,8 @@ class Heartbeats:
         self.stalls = Stalls(context)
         self.entering = False
         """This worker has asked to be admitted, whatever the group's size."""
+        self.lags = False
+        """This worker is a standby that does not keep up with the updates that it receives."""
         self.misses_turn = False
         """Its trainer has not taken a vacancy that is its own, so the next standby should."""
 
@@ -131,6 +133,7 @@ class Heartbeats:
             receipt=replica.round.receipt(peer.name),
             merged=replica.round.merged(peer.name),
             ready=ready,
+            lags=self.lags,
             pace_s=replica.round.pace_s,
             frozen_below=upward and self.stalls.frozen_below,
             frozen=self.stalls.frozen,

@@ -39,7 +39,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     rank: int | None
     voter: bool
     lagging: bool
-    """It missed the last step, this worker cannot hear it, or its trainer is overdue."""
+    """It missed the last step, this worker cannot hear it, or it is overdue or far behind."""
     proven_member: bool = msgspec.field(default=True, name="juror")
     """It has a say in what the state is."""
     undialable: bool = msgspec.field(default=False, name="hidden")
@@ -169,7 +169,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
             region=member.region,
             rank=context.topology.rank[name] if name in view.ranked else None,
             voter=name in view.voters,
-            lagging=name in absent or not context.trusts(name) or context.lagging(name),
+            lagging=name in absent or _lags(node, name),
             proven_member=name not in view.unproven,
             undialable=name in view.undialable,
             stable=member.stable,
@@ -208,6 +208,13 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         formers=tuple(each.run.hex() for each in view.formers),
         lineage=_descent(context.lineage) if context.root_report else None,
     )
+
+
+def _lags(node: Node, name: str) -> bool:
+    context = node.context
+    peer = context.peers.table.get(context.view.members[name].address)
+    said = node.heartbeats.lags if name == context.me.name else bool(peer and peer.gossip.lags)
+    return said or not context.trusts(name) or context.lagging(name)
 
 
 def _descent(lineage: Lineage) -> Lineage | None:

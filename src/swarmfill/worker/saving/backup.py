@@ -21,7 +21,7 @@ from typing import TypeVar
 import xxhash
 
 from swarmfill import headroom, shortage
-from swarmfill.errors import JoinRefused
+from swarmfill.errors import JoinRefused, StorageFailed
 from swarmfill.state.layout import Capture, State, keeping_seeded
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
@@ -197,11 +197,6 @@ def allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
     return memory
 
 
-def new_folder(size: int, prefix: str) -> Path:
-    """Makes a private folder on the first disk that has room for `size` bytes."""
-    return _on_first_disk(size, lambda disk: Path(tempfile.mkdtemp("", prefix, disk.resolve())))
-
-
 def open_file(size: int) -> BufferedRandom:
     def open_in(folder: Path) -> BufferedRandom:
         with contextlib.ExitStack() as stack:
@@ -211,7 +206,7 @@ def open_file(size: int) -> BufferedRandom:
         log.info("Memory is short, so %s bytes of the old state go to %s.", f"{size:,}", folder)
         return file
 
-    return _on_first_disk(size, open_in, "neither in memory nor on a disk")
+    return on_first_disk(size, open_in, "neither in memory nor on a disk")
 
 
 def shares_first_disk(path: Path) -> bool:
@@ -227,7 +222,7 @@ def _folders() -> Iterator[Path]:
     return map(Path, filter(None, (os.environ.get("TMPDIR"), *_FOLDERS)))
 
 
-def _on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk") -> T:
+def on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk") -> T:
     """Tries `use` on each folder that is on a disk and has room, until it succeeds."""
     refusals = []
     for folder in _folders():
@@ -241,4 +236,8 @@ def _on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk
             if shortage.lacks_descriptors(error):
                 raise
             refusals.append(f"{folder}: {error.strerror}")
+        except StorageFailed as error:  # A quota shows only when the bytes are written.
+            if error.__context__ and shortage.lacks_descriptors(error.__context__):
+                raise
+            refusals.append(str(error).rstrip("."))
     raise OSError(f"{size:,} bytes fit {where} ({'; '.join(refusals)})")

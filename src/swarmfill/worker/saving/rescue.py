@@ -10,6 +10,8 @@ import logging
 import math
 import os
 import shutil
+import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -18,9 +20,10 @@ from pathlib import Path
 import xxhash
 
 from swarmfill import shortage
-from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.copies import Copy
 from swarmfill.checkpoint.locations import Location
 from swarmfill.data.sampler import Sampler
+from swarmfill.descent import are_related
 from swarmfill.errors import StorageFailed, SwarmfillError
 from swarmfill.group import events
 from swarmfill.net import files
@@ -53,7 +56,7 @@ _ENDING = "ending"
 def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
     """Logs `reason` with the path. It never raises: with no room it logs that, and gives None.
 
-    Of the files of one `series`, only the first, the latest and those of later steps stay.
+    The earlier files of its `series` are then thinned out.
     """
     if path := _write(saver.state_bytes, lambda file: Path(saver.save(file)), reason, series):
         log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
@@ -80,24 +83,29 @@ def write_damaged(
 def _write(
     state_bytes: Callable[[], int], save_to: Callable[[Path], Path], reason: str, series: bytes
 ) -> Path | None:
-    folder = None
     prefix = f"{FOLDER_PREFIX}{xxhash.xxh3_64_hexdigest(series)}-" if series else FOLDER_PREFIX
 
-    def save() -> Path:
-        nonlocal folder
-        # The file must leave room for the checkpoint that the program may save beside it.
-        folder = folder or backup.new_folder(2 * state_bytes(), prefix)
-        path = save_to(folder / FILE_NAME)
-        with contextlib.suppress(PermissionError):  # A shared folder may be closed to readers.
+    def save_on(disk: Path) -> Path:
+        folder = Path(tempfile.mkdtemp("", prefix, disk.resolve()))
+        try:
+            path = save_to(folder / FILE_NAME)
+        except Exception:
+            shutil.rmtree(folder, ignore_errors=True)
+            with contextlib.suppress(OSError):  # `rmtree` needs a descriptor, and this does not.
+                folder.rmdir()
+            raise
+        with contextlib.suppress(OSError):  # A shared folder may be closed to readers.
             files.sync(folder.parent)
         return path
+
+    def save() -> Path:
+        # The file must leave room for the checkpoint that the program may save beside it.
+        return backup.on_first_disk(2 * state_bytes(), save_on)
 
     try:
         # Memory is not waited for: a worker that can train and not save would then never train.
         path = shortage.again_with_room(save, shortage.lacks_descriptors)
     except (OSError, MemoryError, RuntimeError, SwarmfillError) as error:
-        if folder:
-            shutil.rmtree(folder, ignore_errors=True)
         text = "%s, and no rescue file could be written: %s. Point TMPDIR at a disk with room."
         log.warning(text, reason, str(error).rstrip("."))
         return None
@@ -108,7 +116,7 @@ def _write(
 
 
 def _thin_out(latest: Path, prefix: str) -> None:
-    """Deletes a series' files but for the first and the latest.
+    """Deletes a series' files that the latest makes needless, but never the first.
 
     The first shows the dispute as it began, and may hold a state that has since lost.
     """
@@ -117,19 +125,36 @@ def _thin_out(latest: Path, prefix: str) -> None:
         for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
         if file.parent != latest and file.parent.lstat().st_uid == os.geteuid()
     ]
-    for file in sorted(earlier, key=lambda each: each.stat().st_mtime_ns)[1:]:
-        if not _is_further(file, latest / FILE_NAME):
+    earlier.sort(key=lambda each: each.stat().st_mtime_ns)
+    new, copies = Copy.at(latest / FILE_NAME), {file: Copy.at(file) for file in earlier}
+    furthest = max(filter(None, copies.values()), key=lambda c: c.contents.step, default=None)
+    for file in earlier[1:]:
+        if _is_needless(copies[file], new, furthest):
             shutil.rmtree(file.parent, ignore_errors=True)
             text = "Deleted the rescue file %s, which an earlier start of this worker left."
             log.info(text, file)
 
 
-def _is_further(file: Path, other: Path) -> bool:
-    """As after a restart from an older checkpoint."""
-    try:
-        return form.read(form.Stored(file)).step > form.read(form.Stored(other)).step
-    except ValueError:  # One of them is marked as damaged.
+def _is_needless(old: Copy | None, new: Copy | None, furthest: Copy | None) -> bool:
+    """None stands for a file that is marked as damaged.
+
+    The `furthest` earlier one may be what a new run was restored from, and has then ruined.
+    """
+    if not (old and new):
+        return not old
+    ours, theirs = new.contents, old.contents
+    if ours.run != theirs.run and old is furthest:
         return False
+    is_passed = ours.step > theirs.step and are_related(ours.run, theirs.run)
+    return (is_passed or ours.step == theirs.step) and not new.spoiled(old)
+
+
+def series_of(name: str) -> bytes:
+    """The same at each restart of this worker, and another for a job with other arguments."""
+    folder = ""
+    with contextlib.suppress(OSError):  # It may have been deleted.
+        folder = str(Path.cwd())
+    return b"\0".join(map(os.fsencode, (name, folder, *sys.argv)))
 
 
 def _remove(file: Path | None) -> None:
@@ -146,7 +171,7 @@ class Rescue:
         saver: Saver,
         heard: notice.Notice,
         standing: Callable[[], events.Standing | None],
-        series: Callable[[], bytes],
+        series: bytes,
     ) -> None:
         """`series` is the same for each start of this worker, so that those do not fill a disk."""
         self._series = series
@@ -165,6 +190,9 @@ class Rescue:
         self._has_crashed = self._save_failed = self._has_trained_on = False
         self._waiting_since: float | None = None
         self._wait_reason = _NOTICED
+        self._was_stopped = False
+        self._passed: Path | None = None
+        """The rescue file that a checkpoint of the program's has followed."""
         self._watching = False
         self._damaged_file: Path | None = None
         self._damaged_step: int | None = None
@@ -246,6 +274,7 @@ class Rescue:
                 time.sleep(_SAVE_AGAIN_S)
             else:
                 heard.answered, self._save_failed = notices, False
+                self._passed = self._files.get(_ALONE)
                 if notices == heard.count:  # Or the rescue file may be of a later step.
                     with self._lock:
                         self._delete(_ENDING)
@@ -273,13 +302,14 @@ class Rescue:
         _remove(self._damaged_file)
         self._damaged_file = self._damaged_step = None
 
-    def note_ending(self, well: bool, crashed: bool) -> None:
+    def note_ending(self, well: bool, crashed: bool, by_keyboard: bool) -> None:
         """The first call counts, since a sync thread does not see its trainer's exception.
 
         A worker that is interrupted or handed over does not end well, and has not `crashed` either.
         """
         if self._ended_well is None:
             self._ended_well, self._has_crashed = well, crashed
+            self._was_stopped = by_keyboard
 
     def keep_last_copy(self, leave: Callable[[], bool]) -> None:
         """Writes the state of a worker that ends, if it has crashed or could not save.
@@ -295,10 +325,12 @@ class Rescue:
                 self._write_last(_UNSAVED if self._save_failed else _FAILED)
 
     def close(self) -> None:
+        """A worker that is stopped before it has saved may be meant to restart from its file."""
+        was_stopped = self._was_stopped or self._notice.count > self._notice.answered
         with self._lock:
             self._closed, self.samplers = True, tuple
             for key, path in list(self._files.items()):
-                if self._ended_well:
+                if self._ended_well and (path == self._passed or not was_stopped):
                     self._delete(key)
                 else:
                     log.warning("This worker's rescue file stays: %s.", path)
@@ -317,7 +349,7 @@ class Rescue:
 
     def _write_last(self, reason: str) -> None:
         if self._saver.is_unsaved and not self._closed:
-            self._write(_ENDING, reason, self._series())
+            self._write(_ENDING, reason, self._series)
 
     def _write(self, key: str, reason: str, series: bytes = b"") -> bool:
         if path := write(self._saver, reason, series):

@@ -51,6 +51,12 @@ class Figures(events.Event, frozen=True):
     """The join's figures, which are sent only when they are new."""
 
 
+class Saved(events.Event, frozen=True):
+    """The program has saved a checkpoint. No `Figures` follow while steps have stopped."""
+
+    at_s: float
+
+
 class Trainers(events.Event, frozen=True):
     """What the group cannot see under DiLoCo, where threads take its steps for the trainers."""
 
@@ -125,7 +131,7 @@ class Long(events.Event, frozen=True):
 
 
 _BothWays = Fingerprints | Lent | Long
-ToSidecar = events.Command | Figures | Trainers | AskAddresses | AskCopies | _BothWays
+ToSidecar = events.Command | Figures | Saved | Trainers | AskAddresses | AskCopies | _BothWays
 ToTrainer = events.Notice | Addresses | Copies | Following | Revoked | Logged | _BothWays
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30

@@ -143,14 +143,18 @@ class Relay:
         self,
         message: events.Command
         | pipe.Figures
+        | pipe.Saved
         | pipe.Trainers
         | pipe.Fingerprints
         | pipe.AskAddresses
         | pipe.AskCopies,
     ) -> None:
         match message:
-            case pipe.Figures(join=join):
-                self._figures = msgspec.structs.replace(message, join=join or self._figures.join)
+            case pipe.Figures(values=values, meters=meters, join=join):
+                saved = {"saved_at_s": self._figures.values.get("saved_at_s", 0.0)}
+                self._figures = pipe.Figures(values | saved, meters, join or self._figures.join)
+            case pipe.Saved(at_s=at_s):
+                self._figures.values["saved_at_s"] = at_s
             case pipe.Trainers():
                 self._trainers = message
             case pipe.Fingerprints(step=step, digests=digests, peers=names):
