@@ -2,11 +2,11 @@
 
 import asyncio
 import dataclasses
+import importlib
 import json
 import re
 import shutil
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -19,46 +19,17 @@ import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.cli import main
 from swarmfill.group.events import Handover
-from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import notes, wire
 from swarmfill.ops.notes import Note
 from swarmfill.ops.voting import Voter
 from swarmfill.worker.saving.resuming import Ways, enter
+from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, start, start_voters
+from tests.cli.handovers import run as run
 from tests.cli.site import eventually
-from tests.ports import free_address
 
-NAMES = "a", "b", "c"
-PROGRAM = """
-import logging, os, time, numpy as np, swarmfill
-from swarmfill.net.link import Service
-
-logging.basicConfig(level=logging.INFO)
-state = {"steps": np.zeros(1), "weights": np.random.rand(1 << 20)}
-
-def apply(update):
-    state["steps"] += 1
-    state["weights"] += 1
-
-config = swarmfill.Config.load()
-if os.path.exists("prepares"):
-    swarmfill.prepare(config)
-if os.path.exists("found"):
-    os.remove("found")
-    worker = swarmfill.found(state, apply, config, size=3)
-else:
-    worker = swarmfill.standby(state, apply, config).wait() if os.path.exists("spare") else None
-    worker = worker or swarmfill.join(state, apply, config)
-with worker:
-    worker._engine.life.drains = os.path.exists("drains")
-    moved = worker.report.wire_bytes if worker.report else "founder"
-    logging.info("entered: %d %d %s", Service.GROUP.value[2], worker.step, moved)
-    while True:
-        assert state["steps"] == worker.step
-        time.sleep(0.05)
-        logging.info("trains with %d", len(worker.commit(np.ones(4, np.float32)).contributors))
-"""
+command = importlib.import_module("swarmfill.cli.handover")
 
 
 @pytest.fixture(scope="module")
@@ -72,39 +43,6 @@ def next_release(tmp_path_factory):
     assert count == 3
     link.write_text(text)
     return ["env", f"PYTHONPATH={folder}", sys.executable]
-
-
-@pytest.fixture
-def run(site):
-    site.issue(*NAMES)
-    site.program = ["-c", PROGRAM]
-    site.addresses = {name: free_address() for name in NAMES}
-    (site.folder / "a/found").touch()
-    return site
-
-
-def start(site, *names, **settings):
-    for name in names:
-        given = {"listen": site.addresses[name], "handover_folder": "kept", **settings}
-        site.launch(name, neighbors=site.addresses["a"], **given)
-
-
-def entered(site, name):
-    version, step, moved = site.logged(name, r"entered: (\d+) (\d+) (\w+)\n").groups()
-    return int(version), int(step), moved if moved == "founder" else int(moved)
-
-
-def hand_over(site, *options):
-    """Gives the last step and the founder, once every worker has exited."""
-    start(site, *NAMES)
-    site.logged("a", "trains with 3")
-    result = site.run("handover", "a", "--yes", *options)
-    assert result.exit_code == 0, result.output
-    for name in NAMES:
-        assert site.jobs[name].wait() == 1
-        site.logged(name, "HandedOver: .* has saved its copy")
-    found = re.search(r"ended at step (\d+)\.\n.* and (\w) founds", result.output)
-    return int(found[1]), found[2]
 
 
 def test_the_run_goes_on_under_the_next_release_and_no_state_crosses_a_link(run, next_release):
@@ -170,20 +108,7 @@ def test_a_replaced_founder_gets_no_vote_from_a_worker_that_has_backed_another(r
     start(run, other)
     run.logged(other, "Going on from the handover")
     start(run, lost, founder_wait_s="2")
-    assert run.logged(lost, "entered:|NoRunFound")[0] != "entered:"
-
-
-def start_voters(site):
-    """Gives the run's id."""
-    start(site, *NAMES)
-    for name in NAMES:
-        site.logged(name, "trains with 3")
-    eventually(lambda: site.members("c", "voter") == [True] * 3)
-    return site.status("c")["group"]["run"]
-
-
-def await_stop(site, name):
-    eventually(lambda: site.status(name)["group"]["stall_cause"] in STOPPED_FOR_GOOD)
+    assert run.logged(lost, f"entered:|NoRunFound.*{heir} has no live run")[0] != "entered:"
 
 
 def test_a_member_that_never_heard_of_it_is_not_recovered_against_its_signs(run, next_release):
@@ -231,47 +156,22 @@ def test_a_worker_that_could_not_save_is_named_and_nothing_stops(run):
     assert "handover" not in (run.folder / "a/log").read_text()
 
 
-def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run):
-    request = wire.HandOver(start_voters(run), Handover(("a",), 0, 0))
+def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run, monkeypatch):
+    def failing_after_the_checks(*arguments, await_end=command._await_end):
+        obstacle.unlink()
+        obstacle.mkdir()
+        return await_end(*arguments)
+
+    obstacle = run.folder / "c/kept/worker-c/lock"
+    monkeypatch.setattr(command, "_await_end", failing_after_the_checks)
+    start(run, *NAMES)
+    run.logged("a", "trains with 3")
     assert "nobody is not a member" in run.run("handover", "a", "--founder=nobody").output
-    (obstacle := run.folder / "c/kept/worker-c/lock").mkdir()  # Just after the command's check.
-    operator = Credentials.load(run.folder / "operator")
-    asyncio.run(wire.ask(run.addresses["a"], operator, request, wire.Ended, 600))
+    assert run.run("handover", "a", "--yes").exit_code == 0
     run.logged("c", "cannot save its state")
     assert run.jobs["c"].poll() is None
     obstacle.rmdir()
     run.logged("c", "HandedOver: .* has saved its copy")
-
-
-class Pair:
-    """Two workers in this process, whose run has been handed over."""
-
-    def __init__(self, folder):
-        keys, at = throwaway_run(folder, ["a", "b"]), {name: free_address() for name in "ab"}
-        common = {"neighbors": [*at.values()], "handover_folder": folder / "kept"}
-        a, b = (swarmfill.Config(credentials=keys[n], listen=at[n], **common) for n in "ab")
-        both = threading.Event()
-
-        def train(enter, config):
-            with pytest.raises(swarmfill.HandedOver), enter(self.state(), id, config) as worker:
-                while True:
-                    if len(worker.commit(np.ones(1)).contributors) == 2:
-                        both.set()
-            return worker.step
-
-        with ThreadPoolExecutor() as pool:
-            steps = pool.map(train, (swarmfill.found, swarmfill.join), (a, b))
-            both.wait()
-            words = ["handover", at["a"], f"--credentials={keys['a']}", "--wait=0", "--yes"]
-            founder = CliRunner().invoke(main, words).output.split()[-4]
-            self.step = max(steps)
-        ancestry.note_founded()  # As in a new process.
-        pair = (dataclasses.replace(each, founder_wait_s=0) for each in (a, b))
-        self.founder, self.other = sorted(pair, key=lambda each: each.listen != at[founder])
-
-    @staticmethod
-    def state():
-        return {"w": np.zeros(4)}
 
 
 @pytest.mark.parametrize("kind", ["unrelated", "earlier"])
@@ -328,7 +228,9 @@ def test_a_founder_goes_on_without_a_majority_only_if_it_is_forced(tmp_path):
     env = {"SWARMFILL_CREDENTIALS": own.credentials, "SWARMFILL_HANDOVER_FOLDER": tmp_path / "kept"}
     runner = CliRunner(env={name: str(value) for name, value in env.items()})
     assert runner.invoke(main, ["take-over", "-y"]).exit_code == 0
-    with pytest.raises(swarmfill.JoinRefused, match="take-over --force"):
+    with pytest.raises(
+        swarmfill.JoinRefused, match=r"1 more of the old run's .*`swarmfill take-over --force"
+    ):
         swarmfill.join(pair.state(), id, own).close()
     assert runner.invoke(main, ["take-over", "-y", "--force"]).exit_code == 0
     with swarmfill.join(pair.state(), id, own) as worker:

@@ -15,7 +15,7 @@ import msgspec
 from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import election, restart, take_over, wire
+from swarmfill.ops import election, restart, take_over, voting, wire
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import saver, starts
 
@@ -181,7 +181,7 @@ def install(patch, loop, machines, dice):
         )
 
     clock = SimpleNamespace(time=lambda: _EPOCH_S + loop.time() + _machine.get().skew_s)
-    for module in election, restart, saver, take_over:
+    for module in election, restart, saver, take_over, voting:
         patch.setattr(module, "time", clock)
     patch.setattr(restart, "secrets", SimpleNamespace(randbits=dice.getrandbits))
     patch.setattr(wire, "ask", ask)

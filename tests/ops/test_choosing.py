@@ -119,3 +119,9 @@ def test_an_undo_holds_even_if_its_run_is_lost_before_it_has_saved(pair):
         notes.note_saved(each.folder)
         note_entered(each.folder, undo, is_draining=False)
     assert outcome(pair) == 83
+
+
+def test_a_fast_clock_does_not_put_a_checkpoint_of_22d16f27_ahead_of_its_handover(pair):
+    a, _ = pair
+    a.save("q", 5, at_s=900), a.hand_over(9)
+    assert "Nothing tells" in outcome(pair)

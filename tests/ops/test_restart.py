@@ -150,6 +150,9 @@ def test_a_run_that_is_lost_just_after_a_handover_does_not_go_back_before_it(run
     assert not swarmfill.should_restore(alone, run.file)
     with swarmfill.join({}, id, alone) as worker:
         assert worker.step == 9
+        worker.save(run.file.with_name("elsewhere"))
+    with pytest.raises(StillWaiting, match="saved after it is missing"):
+        swarmfill.should_restore(alone, run.file)
     shutil.copy(folder / "copy", run.file)
     assert swarmfill.should_restore(alone, run.file)
     run.file.unlink()

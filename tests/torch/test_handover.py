@@ -1,8 +1,9 @@
 """A handover of a PyTorch run loses and repeats no sample, and moves no weights."""
 
+import ctypes
 import dataclasses
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 import torch
@@ -14,6 +15,7 @@ from swarmfill.outer.holder import Holder
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.diloco import roll_call
 from swarmfill.torch.schemes.local.stopwatch import Stopwatch
+from swarmfill.worker.saving import handover
 from tests.ports import free_address
 from tests.torch import nodes
 from tests.torch.schemes.streaming import Trainer
@@ -166,3 +168,37 @@ def test_workers_of_several_ranks_go_on_with_the_same_weights(lab, scheme):
     frozen = nodes.whole(nodes.Model(0).frozen.weight)
     assert all(step > 8 and weights["frozen.weight"] == frozen for step, weights in ends)
     assert all(end == ends[0] for end in ends if end[0] == ends[0][0])
+
+
+def test_a_holder_that_is_just_closing_says_that_it_was_handed_over(configs, tmp_path):
+    own, held = (
+        dataclasses.replace(each, handover_folder=tmp_path / "kept") for each in configs[:2]
+    )
+    trainer, is_closing, is_asked = Trainer(Net(0, width=8)), threading.Event(), threading.Event()
+    with trainer.replica.found(own) as worker, Holder(held) as holder, ThreadPoolExecutor() as pool:
+        holder._engine._exit.callback(lambda: is_closing.set() or is_asked.wait(200))
+        command = pool.submit(hand_over, configs[2], own.listen)
+        with pytest.raises(swarmfill.HandedOver):
+            trainer.until(worker, lambda _: False)
+        assert is_closing.wait(200)
+        calls = pool.submit(holder.read, id), pool.submit(holder.save, tmp_path / "file")
+        wait(calls, 0.5)
+        is_asked.set()
+        assert [type(each.exception()) for each in calls] == 2 * [swarmfill.HandedOver]
+        command.result()
+
+
+def test_a_worker_whose_bit_flips_as_it_saves_does_not_try_for_ever(configs, tmp_path, monkeypatch):
+    def flipping(config, name, saver, *rest, save=handover.save):
+        synced = trainer.replica._synced
+        ctypes.c_uint8.from_address(synced.tensors[synced.names[0]].data_ptr()).value ^= 1
+        save(config, name, saver, *rest)
+
+    monkeypatch.setattr(handover, "save", flipping)
+    own = dataclasses.replace(configs[0], handover_folder=tmp_path / "kept")
+    trainer = Trainer(Net(0, width=512))
+    with trainer.replica.found(own) as worker, ThreadPoolExecutor() as pool:
+        command = pool.submit(hand_over, configs[2], own.listen)
+        with pytest.raises(swarmfill.HandedOver, match="had a damaged copy"):
+            trainer.until(worker, lambda _: False)
+        command.result()

@@ -84,6 +84,7 @@ class Admin:
         self._group, self._donor, self._trainer = group, donor, trainer
         self._unit, self._started_at_s = unit, time.time()
         self._pulled_at_s = 0.0
+        self._lapsing: asyncio.Task[None] | None = None
         self._deposits: dict[str, tuple[float, Report]] = {}
         self._revoker = Revoker(credentials, group.addresses, self._learners)
         listener.handle(Service.STATUS, self._serve)
@@ -179,6 +180,9 @@ class Admin:
         if view and view.run.hex() == request.run:
             if not request.terms:
                 await asyncio.to_thread(handover.prepare, self._config, name, view, request.enlists)
+                if self._lapsing:
+                    self._lapsing.cancel()
+                self._lapsing = asyncio.create_task(handover.lapse(self._config, name, self._group))
                 return self.status()
             log.warning("Handing the run over, as %s asked", asker)
             self._group.submit(request.terms)

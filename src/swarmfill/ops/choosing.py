@@ -63,7 +63,7 @@ def decide(answers: looking.Answers, own: Empty) -> Decision:
     """For answers of which none is from a run that can be joined."""
     waiters = looking.waiters_in(answers)
     if stopped := looking.groups_in(answers):
-        return Decision(_advice(stopped, [own, *waiters]))
+        return _advice(stopped, [own, *waiters])
     if others := sorted(at for at, each in answers.items() if not isinstance(each, Empty)):
         more = f" and {len(others) - _NAMED} more" * (len(others) > _NAMED)
         why = "".join(
@@ -103,14 +103,18 @@ def has_ended(group: GroupStatus, waiters: Iterable[Empty]) -> bool:
     return any(each.run == group.run and not each.is_provisional for each in theirs)
 
 
-def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> str:
+def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> Decision:
     by_step = sorted(stopped.items(), key=lambda each: -each[1].step)
     for address, group in by_step:
         if not (has_ended(group, waiters) or overtaking(group, waiters)):
-            return f"{address} holds a stopped run. Use `swarmfill recover` there"
+            return Decision(f"{address} holds a stopped run. Use `swarmfill recover` there")
     address, group = by_step[0]
-    fact = overtaking(group, waiters) or "that run has been handed over"
-    return f"{address} holds step {group.step} of a stopped run, but {fact}. Restart that worker"
+    if (later := overtaking(group, waiters)) and later.state.flaws is None:
+        return Decision(f"{later}, and is checking it", unread=[later])
+    fact = later or "that run has been handed over"
+    return Decision(
+        f"{address} holds step {group.step} of a stopped run, but {fact}. Restart that worker"
+    )
 
 
 def _entered(waiters: Iterable[Empty]) -> list[Origin]:

@@ -26,7 +26,7 @@ from swarmfill.ops import looking, notes, wire
 
 log = logging.getLogger(__name__)
 
-_LOOK_S, _ASK_S = 1.0, 5.0
+_LOOK_S, _ASK_S, _LAPSE_S = 1.0, 5.0, 120.0
 
 
 def prepare(config: Config, name: str, view: View, enlists: bool) -> None:
@@ -63,6 +63,14 @@ def enlist(folder: Path, view: View) -> None:
     terms = addresses, len(view.ranked), 0.0, view.reduction
     note = notes.Note("", view.run.hex(), view.step, "", *terms, trained=False, length=view.length)
     notes.begin(folder, replace(note, term=notes.PROVISIONAL, descent=view.descent))
+
+
+async def lapse(config: Config, name: str, group: GroupService) -> None:
+    """Withdraws a provisional note, if the command was stopped before it asked for the handover."""
+    await asyncio.sleep(_LAPSE_S)
+    if (folder := notes.folder_of(config, name)) and group.view and not group.view.handover:
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(notes.withdraw, folder)
 
 
 def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:

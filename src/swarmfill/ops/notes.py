@@ -242,6 +242,8 @@ def _read(path: Path) -> Note | None:
 
 
 def _write(folder: Path, note: Note) -> None:
+    for draft in (*folder.glob(f".{_NOTE}.*"), *folder.glob(f".{_PROVISIONAL}.*")):
+        draft.unlink(missing_ok=True)  # Its writer was killed.
     text = msgspec.json.format(msgspec.json.encode(note))
     files.write(folder / (_PROVISIONAL if note.is_provisional else _NOTE), text)
     if not note.is_provisional:

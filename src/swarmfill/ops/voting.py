@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -162,7 +163,7 @@ class Voter:
             return ""
         unknown = [each for each in later if not force.covers(each)]
         seen_ms = max((each.time_ms for each in later if force.covers(each)), default=0)
-        if seen_ms > force.descent.seen_ms:
+        if seen_ms > force.descent.seen_ms and force.is_fresh(time.time()):
             knowing = replace(force, descent=replace(force.descent, seen_ms=seen_ms))
             self.change(lambda note: replace(note, force=knowing) if note.force == force else note)
             force = knowing
