@@ -25,8 +25,9 @@ def test_the_server_starts_with_no_lookup_on_the_loop_and_no_reverse_one(monkeyp
         return look_up
 
     async def main():
+        earlier = set(threading.enumerate())  # Another test's server may still be stopping.
         serving = asyncio.create_task(metrics.serve("127.0.0.1:0", lambda: None))
-        while not any(each.name == "swarmfill-metrics" for each in threading.enumerate()):
+        while "swarmfill-metrics" not in (x.name for x in {*threading.enumerate()} - earlier):
             await asyncio.sleep(0.01)
         serving.cancel()
 

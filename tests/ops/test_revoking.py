@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import socket
 
 import msgspec
 import pytest
@@ -71,6 +72,14 @@ def test_revoke_fails_and_names_a_standby_that_does_not_confirm(run, monkeypatch
             monkeypatch.setattr(module, "ask", losing)
         done = run.revoke_as_operator("thief", a)
     assert done.exit_code == 1 and f"b, at {spare.address}, has not confirmed" in done.stdout
+
+
+def test_revoke_fails_while_a_given_address_is_silent(run):
+    with run.found("a") as a, socket.create_server(("127.0.0.1", 0)) as paused:
+        address = f"127.0.0.1:{paused.getsockname()[1]}"
+        done = run.revoke_as_operator(f"thief {address}", a)
+        assert run.revoked_at(a) == ("thief",)
+    assert done.exit_code == 1 and f"worker at {address} would still accept" in done.stderr
 
 
 def test_a_revoked_standby_is_listed_as_shut_out(run):

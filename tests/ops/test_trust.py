@@ -7,6 +7,7 @@ import os
 import shutil
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -140,6 +141,22 @@ def test_an_exchange_leaves_every_survivor_with_every_revocation(run):
             pass
         assert asyncio.run(trust.exchange([a.address, gone.address, b.address], operator)) == 2
         assert run.revoked_at(a) == run.revoked_at(b) == ("x", "y", "z")
+
+
+def test_an_expired_member_trains_on_and_an_expired_standby_follows(run):
+    applied, ends_at_s = [], time.time() + 20
+    for name in "member", "spare":
+        run.keys[name] = run.keys["a"].with_name(name)
+        run.authority.issue(run.keys[name], name, days=20 / 86400)
+    with run.found("member") as member, contextlib.ExitStack() as stack:
+        spare = swarmfill.standby({}, lambda x: applied.append(x.step), run.config("spare", member))
+        stack.enter_context(spare)
+        stack.enter_context(ThreadPoolExecutor()).submit(spare.wait)
+        stack.callback(spare.interrupt)
+        while time.time() < ends_at_s + 15:
+            assert member.commit(np.ones(4)).used
+            time.sleep(0.2)
+        wait_until(lambda: member.step in applied)
 
 
 def test_an_expired_member_that_loses_its_majority_keeps_its_state_until_it_is_renewed(run):

@@ -10,7 +10,7 @@ import click
 
 from swarmfill.cli.options import plain, talks_to_group
 from swarmfill.config import Config
-from swarmfill.errors import CredentialsError
+from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
@@ -44,7 +44,8 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
     signed.add([entry])
     if signed.covers(credentials.name):
         raise CredentialsError(f"{credentials.name} cannot revoke itself. Use other credentials.")
-    seen = asyncio.run(revoking.look(config.neighbors, credentials))
+    errors: dict[str, SwarmfillError] = {}
+    seen = asyncio.run(revoking.look(config.neighbors, credentials, errors))
     for status in revoking.present(seen).values():
         going = [each for each in status.group.members if signed.covers(each.name)]
         votes = sum(each.voter for each in status.group.members)
@@ -87,6 +88,12 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
+    if silent_at := revoking.silent(seen, errors):
+        click.echo(
+            f"Error: A paused or cut-off worker at {', '.join(silent_at)} would still accept "
+            f"{entry.name}. Run this again once it is back, or without its address if it is gone.",
+            err=True,
+        )
     if unknown:
         missed = [each for each in revoking.lookalikes(name, known) if not signed.covers(each)]
         click.echo(
@@ -95,5 +102,5 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
             "right name. If you do mean a worker that is away, add --absent.",
             err=True,
         )
-    if unsaved or unknown or not outcome.enforced:
+    if unsaved or unknown or silent_at or not outcome.enforced:
         sys.exit(1)

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import Outsider
 from swarmfill.net.revocation import Revocations, covers
 from swarmfill.ops import trust
 from swarmfill.ops.survey import places, survey
@@ -34,9 +35,23 @@ class Outcome:
     """Every worker that anybody knew of, the revoked included."""
 
 
-async def look(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
+async def look(
+    addresses: Sequence[str],
+    credentials: Credentials,
+    errors: dict[str, SwarmfillError] | None = None,
+) -> dict[str, Status]:
     """Everybody is asked, and before the revoked are shut out: only they may know of a standby."""
-    return await survey(addresses, credentials, patience_s=_PATIENCE_S)
+    return await survey(addresses, credentials, errors, _PATIENCE_S)
+
+
+def silent(seen: Mapping[str, Status], errors: Mapping[str, SwarmfillError]) -> list[str]:
+    """The given addresses at which a worker may be alive that the group has lost sight of."""
+    accounted = {*places(seen).values()}
+    return [
+        address
+        for address, error in errors.items()
+        if not (address in accounted or isinstance(error, NobodyListens | Outsider))
+    ]
 
 
 def present(seen: Mapping[str, Status]) -> dict[str, Status]:
