@@ -15,5 +15,8 @@ A bit that flips there gives the same bytes as such a change.
 
 **Why no rule serves both.** The worker sees the same memory whether a fault or its program wrote it. To stop would end programs that lower a rate or load new frozen weights, which is ordinary use.
 
+To have programs declare their changes would stop those that follow today's manual. Only [between a restore and a founding](flip-after-restore-becomes-the-run.md) is a single flipped bit told from a change.
+`tests/known/test_states.py::test_a_lone_worker_does_not_train_on_a_flipped_bit` is expected to fail.
+
 **Tests.** `tests/worker/test_self_check.py::test_a_lone_worker_may_change_its_state_and_is_told_once`, `tests/outer/test_frozen_flips.py::test_it_is_voted_on_and_no_right_copy_is_lost`,
 and the story "a copy has no vote against a seal" in `tests/lab/simulator/test_self_check.py`.

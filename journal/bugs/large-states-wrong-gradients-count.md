@@ -1,6 +1,6 @@
 # A large state's wrong gradients count until its spot comes
 
-Subject: States. Rank 1. Limit.
+Subject: States. Rank 2. Open.
 
 Found by a review of the project's own record, by a model. A state that takes over 2% of a step to hash is
 checked a spot at a time. Until a flipped bit's spot comes, that member's gradients count if they stay within
@@ -48,4 +48,14 @@ takes as long as a hash, and it changes how every step is decided. Holding updat
 
 **Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer. A large state that every update rewrites cannot afford two hashes in each step, and plain DDP checks nothing at all. Its flip is repaired within a turn.
 
-**Test.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes`
+**Tried a third time,** with a lagging standby that checks itself only against every tenth verdict. It is three small changes: `ScrubPlanner.plan` always audits, `Hasher.published` starts no hash beside the gradient, and `take_audit_result` returns early for such a standby.
+Two members had 2 GiB and two cores each, on a shared machine, and an `apply` that writes a few values. Each cell has the mean steps of two runs of 20.
+
+| the trainer waits | as it is | every byte after each gradient |
+| --- | --- | --- |
+| 400 ms | 409 and 410 ms | 538 and 517 ms |
+| 20 ms | 29 and 29 ms | 134 and 116 ms |
+
+The lagging standby was not measured. The change has not been made, and the attempt did not fail. It leaves the spots with no use, so they must be taken out of the log's records, the sums and the judge. 38 of 904 staged tests fail with it, 25 of them in the files on spots and on copies from one member, and each needs tracing and a replacement that is as strict.
+
+**Tests.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes`. `tests/known/test_states.py::test_no_gradient_counts_after_a_bit_flips_in_a_large_state` is expected to fail.

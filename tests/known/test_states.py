@@ -32,7 +32,7 @@ def known(reason, strict=True):
 
 @known("A large state is compared a little at each step.")
 def test_no_gradient_counts_after_a_bit_flips_in_a_large_state():
-    world = between_audits("aaa")
+    take_steps(world := group("aaa", hash_s=4.0), 20)
     at_rest(world)
     flip(world, "w1")
     step = view(world).step

@@ -77,3 +77,18 @@ def test_a_leader_that_cannot_pull_does_not_keep_the_audits_from_deciding():
     for each in standbys:
         each.promote()
     world.settle()
+
+
+def test_a_recovery_whose_origin_died_does_not_hold_up_the_next():
+    world = group("a" * 7)
+    take_steps(world, 3)
+    origin, *others = survivors = lose_the_voters(world)
+    assert not world.recover(survivors, origin.name)
+    world.kill(origin.name)
+    world.timeline.run(1)
+    world.run_until(
+        lambda: all(each.sidecar.status.stall_cause == "stranded" for each in others),
+        "they never say that they are stranded",
+    )
+    assert not world.recover(others)
+    world.settle()

@@ -411,6 +411,8 @@ class Node:
         elif context.member:
             return  # An operator has recovered the run from this very copy meanwhile.
         else:
+            if context.run != stranded.run:
+                self.succession.release()
             self._reset(())
             context.run = stranded.run
         context.stranded_at = stranded.step

@@ -229,6 +229,10 @@ class Succession:
         self._backed = (context.run, origin, context.clock.now + _RESERVATION_S)
         self._outvoted_in = context.run if context.me.name in differing else b""
 
+    def release(self) -> None:
+        """This worker has moved to the origin's run, and has found nobody there."""
+        self._backed = (b"", "", 0.0)
+
     def root_of(self, step: int) -> bytes:
         """What a run that starts from this worker must hold. Empty if its trainer is behind."""
         return self.examined[1] if self.examined and self.examined[0] == step else b""
