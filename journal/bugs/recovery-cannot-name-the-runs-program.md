@@ -11,7 +11,7 @@ Subject: Group. Rank 2. Limit.
 
 **Tried.** `recover` took the camp of the longest-serving juror instead of refusing. The seed passed, and so did the operator's stories. But in a staged story the longest-serving of nine jurors has a bit flipped, a joiner from another hidden lab copies it, and five voters die.
 The survivors then look the same: that juror and a joiner that is no witness, against several jurors that agree. The attempt started the run from the flip, unasked, so it was undone. Advice in the message would be wrong in that story too.
-A fix needs each survivor to report its donor and the step of its copy, which changes what `recover` is sent, and was not built.
+Each survivor now reports its donor and the step of its copy (4a8e7b7b). Where two independent votes back one state, the question names it, and it tells those two stories apart: see the two tests of advice in `tests/lab/simulator/test_operator.py`. Without two such votes, only the operator can choose.
 
 **Since then** the question lists the longest-serving juror's state first, and marks each holder that is only a copy. Nothing is changed until the operator chooses, and `pull` saves both states.
 

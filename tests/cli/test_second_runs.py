@@ -92,6 +92,17 @@ def test_a_worker_that_is_to_undo_an_upgrade_does_not_join_a_run_restored_from_i
             swarmfill.join(pair.state(), id, pair.founder).close()
 
 
+def test_a_restore_goes_ahead_if_all_have_died_in_the_drain(tmp_path):
+    keys = throwaway_run(tmp_path, ["a"])["a"]
+    config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0", handover_folder=tmp_path)
+    with swarmfill.found({}, id, config, step=5) as worker:
+        file, old = worker.save(tmp_path / "file"), worker._engine.life.run.hex()
+    note = notes.Note("", old, 9, "", (), 3, 0, "mean", False, term=notes.PROVISIONAL)
+    notes.begin(tmp_path / "worker-a", note)
+    with swarmfill.found({}, id, config, step=swarmfill.restore({}, file)) as worker:
+        assert worker.step == 5
+
+
 def test_recover_does_not_drop_a_later_checkpoint_unless_it_is_told_to(run):
     old = start_voters(run)
     run.kill("a", "b")
