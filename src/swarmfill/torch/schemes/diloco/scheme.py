@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill import shortage
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Lender, staying
@@ -139,6 +140,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._weight = self._losses = self._losses_weight = 0.0
         if self.team:
             self.team.attach(self, weights.replicated.values())
+
+    def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
+        if not step:  # The count begins again, but the model goes on.
+            ancestry.note_held(left._replace(step=0))
+        return left.step if step == self._step else step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """Founds a run at the group's `step`, as `swarmfill.restore` returns it.

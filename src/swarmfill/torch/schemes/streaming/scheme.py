@@ -17,6 +17,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
 from swarmfill.data.leases import Lease
 from swarmfill.data.sampler import Sampler
@@ -184,6 +185,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         accept_plain_names(model)
         if team:
             team.attach(self, frozen.replicated.values())
+
+    def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
+        return left.step if step in (0, self._step) else step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """Founds a run at the group's `step`, as `swarmfill.restore` returns it."""
