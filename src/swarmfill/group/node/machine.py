@@ -579,6 +579,9 @@ class Node:
     def _poll_replica(self, replica: LogReplica) -> None:
         context, follower = self.context, self._follower
         leaving = self._requester.leaving
+        self._trainer.is_overdrawn = bool(self._delivery and self._delivery.is_overdrawn)
+        stands_by = context.me.standby and not context.ranked
+        self.heartbeats.lags = stands_by and (not self._delivery or self._delivery.lags)
         try:
             for record, payload in follower.fetcher.finished():
                 replica.take_decided(messages.Decided(record), payload)
