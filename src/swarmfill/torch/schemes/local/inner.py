@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import logging
 import math
 from collections import deque
@@ -144,6 +145,8 @@ class Inner:
         """Brings the schedulers to `step`. It ends every commit, so it also drops old checksums."""
         self._marked.clear()
         self._given.clear()
+        for each in self._own:
+            each.undoing.after_writes()
         self._schedules.wind(step)
 
     def shared_schedules(self) -> bytes:
@@ -196,7 +199,11 @@ class Inner:
     def _mark_weights(self) -> None:
         """Records the worker's own weights, for a second `found`. This reads all of them."""
         if not self._marked:
-            self._marked = [Checksum(self.params.values())]
+            self._marked.append(Checksum(self.params.values()))
+
+    def checksums(self) -> tuple[list[Checksum], deque[Checksum]]:
+        """Of the weights that are marked, and of those that were given. Both stay up to date."""
+        return self._marked, self._given
 
     def has_marked(self) -> bool:
         """Whether the model still has the weights with which the worker stopped training."""
@@ -210,8 +217,10 @@ class Inner:
         return self.agree(any(map(Checksum(self.params.values()).matches, list(known))))
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
-        """This rank's rows of the optimizers' own copies of a parameter."""
+        """This rank's rows of the optimizers' own copies of a parameter that a sync will write."""
         same = [param, *(twin for first, twin in self._twins if first is param)]
+        for each, one in itertools.product(self._own, same):
+            each.undoing.before_write(one)
         return [copy for each in self._own for one in same for copy in each.copies.following(one)]
 
     def begin_write(self) -> None:

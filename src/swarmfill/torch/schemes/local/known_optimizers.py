@@ -49,10 +49,14 @@ def known_meanings(optimizer: object) -> dict[str, Meaning]:
     for kind in reversed(type(optimizer).__mro__):
         package = kind.__module__.partition(".")[0]
         if (name := f"{package}.{kind.__name__}") in _UNDO_SYNCS:
-            raise UnsupportedValue(
-                type(optimizer).__name__,
-                "it works the weights out from sums of its own, and so undoes each sync. Use "
-                "another inner optimizer",
-            )
+            raise undoes_syncs(optimizer)
         meanings |= {**_KNOWN.get(package, {}), **_KNOWN.get(name, {})}
     return meanings
+
+
+def undoes_syncs(optimizer: object) -> UnsupportedValue:
+    return UnsupportedValue(
+        type(optimizer).__name__,
+        "it works the weights out from sums of its own, and so undoes each sync. Use another "
+        "inner optimizer",
+    )

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import functools
 from collections.abc import Mapping
@@ -13,10 +14,12 @@ from torch.utils import _pytree as pytree
 
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.compat.wrappers import within
+from swarmfill.torch.schemes.local.attributes import Attributes
 from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.local.copies import WeightCopies
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.schedules import SCHEDULED
+from swarmfill.torch.schemes.local.undoing import UndoWatch
 from swarmfill.torch.state.finite import all_finite
 from swarmfill.torch.state.sharding import local
 
@@ -59,6 +62,9 @@ class InnerOptimizer:
         self.optimizer, self.copies = optimizer, WeightCopies(optimizer, declared)
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
+        foreign = [each for each in within(optimizer) if not stepping.is_ours(each)]
+        self._attributes = list(map(Attributes, foreign))
+        self.undoing = UndoWatch(optimizer)
         self._counters: dict[tuple[int, str], Any] = {}
         """By group and key, the first value of each number that a step has changed, or None."""
 
@@ -67,7 +73,12 @@ class InnerOptimizer:
         before = [self._numbers_in(group) for group in groups]
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
-        with self.copies.watching_a_step():
+        with contextlib.ExitStack() as watches:
+            if self._attributes:  # Only a third party's optimizer has any.
+                watches.enter_context(self.undoing.watching_a_step())
+            for attributes in self._attributes:
+                watches.enter_context(attributes.watching_a_step())
+            watches.enter_context(self.copies.watching_a_step())
             self.optimizer.step()
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
@@ -87,10 +98,13 @@ class InnerOptimizer:
             if first is not None:
                 self.optimizer.param_groups[at][key] = first
         self._counters = {}
+        for attributes in self._attributes:
+            attributes.reset()
         self.take_weights()
 
     def take_weights(self) -> None:
         """Sets the optimizer's own copies of the weights to the model's."""
+        self.undoing.forget()
         for param in stepping.params_of(self.optimizer):
             for each in self.copies.following(param):
                 each.copy_(local(param))

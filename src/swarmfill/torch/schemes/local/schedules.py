@@ -59,6 +59,8 @@ class Schedules:
     def __init__(self, schedulers: Sequence[LRScheduler], reach: int) -> None:
         self._schedulers, self._period = schedulers, reach + _SPARE_STEPS
         self._step = 0
+        self._leads: list[int] | None = None
+        """How many steps each of the founder's schedulers had taken before the run's step 0."""
         self._first = self._mark()
         self._marks: list[_Mark] = []
         self.shared = b""
@@ -67,21 +69,32 @@ class Schedules:
         self._print = xxhash.xxh3_128_digest(own) if (own := _packed(kinds, *self._first)) else b""
 
     def wind(self, step: int) -> None:
+        if self._leads is None:  # Only a founder comes here with no load.
+            self._leads = [max(getattr(s, "last_epoch", 0) - step, 0) for s in self._schedulers]
+            if any(self._leads):
+                self._keep([])
         if step < self._step:
             self._go_to(self._latest_before(step))
+        for scheduler, lead in (led := list(zip(self._schedulers, self._leads, strict=True))):
+            due = self._step + lead
+            for _ in range(due - getattr(scheduler, "last_epoch", due)) if lead else ():
+                stepping.step_scheduler(scheduler, torch.nan)
         while self._schedulers and self._step < step:
             is_kept = step - self._step <= 2 * self._period
             if is_kept and self._step and self._step % self._period == 0:
                 earlier = [each for each in self._marks if each.step < self._step]
                 self._keep([*earlier[-1:], self._mark()])
-            for scheduler in self._schedulers:  # The loop may have stepped it already.
-                if getattr(scheduler, "last_epoch", self._step) <= self._step:
+            for scheduler, lead in led:  # The loop may have stepped it already.
+                if getattr(scheduler, "last_epoch", self._step) <= self._step + lead:
                     stepping.step_scheduler(scheduler, torch.nan)
             self._step += 1
 
     def load(self, step: int, shared: bytes) -> None:
         """Like `wind`, from the marks that were `shared` if they are of these schedules."""
-        their_print, marks = tensors.unpack(shared) if shared else (None, [])
+        their_print, marks, *leads = tensors.unpack(shared) if shared else (None, [])
+        self._leads = leads if len(leads) == len(self._schedulers) else [0] * len(self._schedulers)
+        if any(self._leads):
+            self._keep(self._marks)
         if self._print and their_print == self._print:
             self._keep([_Mark(*each) for each in marks])
             if (mark := self._latest_before(step)).step > self._step:
@@ -89,7 +102,10 @@ class Schedules:
         self.wind(step)
 
     def _keep(self, marks: list[_Mark]) -> None:
-        self._marks, self.shared = marks, _packed(self._print, list(map(tuple, marks)))
+        self._marks, leads = marks, self._leads if self._leads and any(self._leads) else ()
+        self.shared = _packed(self._print, list(map(tuple, marks)), *leads)
+        if leads and not self.shared:
+            self.shared = _packed(self._print, [], *leads)
 
     def _latest_before(self, step: int) -> _Mark:
         """The latest mark strictly before `step`, so that this worker's own functions run last."""

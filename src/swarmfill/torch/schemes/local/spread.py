@@ -29,6 +29,7 @@ class _SpreadInner:
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         self.gradient_norm = inner.gradient_norm
+        self.checksums = inner.checksums
         team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))
