@@ -10,6 +10,7 @@ _MARK = b"\xba\x7c\xe1\x9d\xf5\xc8"
 """So long that no note of the program's own has it by chance."""
 _ENTRY = struct.Struct(f"<{len(_MARK)}sI?B")
 _MAX_SAMPLES = 255
+LONGEST_BYTES = _ENTRY.size + 8 * _MAX_SAMPLES
 
 
 class Note(NamedTuple):

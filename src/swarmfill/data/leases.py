@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import bisect
 import operator
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,6 +15,13 @@ from msgspec.structs import replace
 from swarmfill.data.spans import MAX_CARRIED, Span, trimmed
 
 _SERIAL = operator.attrgetter("serial")
+
+
+@dataclass(frozen=True)
+class Source:
+    """The sampler's state that a lease was read from. Its trainer's weights go with that one."""
+
+    state: Mapping[str, Any] | None = field(default=None, compare=False)
 
 
 class Lease(NamedTuple):
@@ -25,6 +33,7 @@ class Lease(NamedTuple):
     """How many of its batches have been reported."""
     spans: tuple[Span, ...] = ()
     """The rest, in order."""
+    source: Source = Source()
 
     @property
     def batches(self) -> list[Span]:
@@ -124,16 +133,23 @@ class Account(msgspec.Struct, array_like=True, gc=False):
         table = np.minimum(np.maximum(np.array(self.carried) - serials, 0), counts).astype(np.uint8)
         for row, span in zip(table, spans, strict=True) if any(s.carried for s in spans) else ():
             earlier = row[: len(span.carried)]
-            np.maximum(earlier, np.frombuffer(span.carried, np.uint8), out=earlier)
+            np.maximum(earlier, np.frombuffer(span.carried[: len(row)], np.uint8), out=earlier)
         rows, parts, found = table.tobytes(), len(self.carried), []
         for at, (span, used) in enumerate(zip(spans, table.min(axis=1).tolist(), strict=True)):
             if used < span.count:
-                marked = replace(span, carried=trimmed(rows[at * parts : (at + 1) * parts]))
+                carried = rows[at * parts : (at + 1) * parts] + span.carried[parts:]
+                marked = replace(span, carried=trimmed(carried))
                 found.append(marked.cut(used, span.count) if used else marked)
         return found
 
 
 _encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(Account).decode
+
+
+def unused(texts: Iterable[str]) -> Iterator[Span]:
+    """The batches that must be dealt again if all these accounts end."""
+    for account in map(Account.from_text, texts):
+        yield from (*account.uncarried(), *account.ahead())
 
 
 def _short(spans: Iterable[Span]) -> Iterator[Span]:

@@ -7,12 +7,12 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from swarmfill.data import batch_notes, quarantine, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.hands import Checkers, Hands
-from swarmfill.data.leases import Account, Lease
+from swarmfill.data.leases import Account, Lease, Source
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.settling import Settlement
@@ -61,8 +61,8 @@ class Lender:
     def lease(self, name: str) -> Lease:
         if not (text := self._sampler.state["leases"].get(name)):
             return Lease()
-        account = Account.from_text(text)
-        return Lease(account.number, account.first, tuple(account.ahead()))
+        account, state = Account.from_text(text), dict(self._sampler.state)
+        return Lease(account.number, account.first, tuple(account.ahead()), Source(state))
 
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
@@ -346,7 +346,8 @@ class Borrower:
         self._lease = lease
         self._notes = {at: note for at, note in self._notes.items() if at >= lease.first}
         if self._sampler:
-            self._sampler.lease, self._sampler.in_hand = lease, self.reached
+            self._sampler.lease = lease._replace(source=Source())  # It is sent to other ranks.
+            self._sampler.in_hand = self.reached
 
     def put_back(self, faulty: bool, samples: Sequence[int] = ()) -> None:
         if self.in_hand:
@@ -372,10 +373,19 @@ class Borrower:
         """For `Lender.adopt`."""
         return self._lease.number, self.reached, list(self._notes)
 
-    def report(self) -> Report:
+    def own_state(self, name: str) -> dict[str, Any] | None:
+        """The sampler's state if this trainer's weights, as they are, became the group's."""
+        if not (state := self._lease.source.state):
+            return None
+        (sampler := Sampler(state["length"])).load_state_dict(state)
+        Lender(sampler).adopt(name, *self.progress)
+        return sampler.state
+
+    def report(self, room_bytes: int = _FULL_BYTES + batch_notes.LONGEST_BYTES) -> Report:
+        """It stops before the first batch for whose note there is no room."""
         notes = b""
         for at, note in self._notes.items():
-            if len(notes) > _FULL_BYTES:
+            if len(notes) > _FULL_BYTES or len(notes) + len(note) > room_bytes:
                 return Report(self._lease.number, at, notes)
             notes += note
         return Report(self._lease.number, self.reached, notes)

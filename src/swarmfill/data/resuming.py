@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import copy
+import itertools
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
 
-from swarmfill.data import old_samplers
-from swarmfill.data.leases import Account
+from swarmfill.data import leases, old_samplers, parts
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.shuffle import SampleOrder
@@ -31,6 +31,7 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "quarantine": [],  # Those with a record, and those that wait for one of them.
         "leases": {},  # By worker, its `Account` as text.
         "open": None,  # The first position in those three that is not merely owed.
+        "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
         "owed": 0,  # How many samples the last worker was spared.
         "retrying": False,  # Some of those can be dealt, or have been.
         "health": Health({}).saved(),
@@ -49,7 +50,7 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
     if "quarantine" in saved:
-        return copied(saved)
+        return copied(saved) | {"parts": list(saved.get("parts", ()))}
     settings, values, unused = old_samplers.read(saved, seed)
     state = first_state(settings) | copy.deepcopy(values)
     pool = BatchPool(state, SampleOrder(state))
@@ -70,52 +71,81 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
     if changed.keys() & {"shuffle", "seed"}:  # An epoch that has begun must keep its order.
         begun = -(-state["next"] // state["length"])
         state["orders"].append((begun, state["shuffle"], state["seed"]))
-    accounts = list(map(Account.from_text, state["leases"].values()))
-    state |= changed | {"made_with": dict(settings), "leases": {}}
-    pool = BatchPool(state, SampleOrder(state))
-    for account in accounts:
-        pool.put([*account.uncarried(), *account.ahead()])
-    if size := changed.get("batch_size"):
+    state |= changed | {"made_with": dict(settings)}
+    size, found = changed.get("batch_size"), []
+    if size and (last := _before_a_scrap(state)):
+        state["next"] = last.stop
+        found.append(last)
+    pool = end_leases(state)
+    if size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
-        pool.put([piece for span in pool.take_all() for piece in _recut(span, size)])
+        stretches = _stretches([*pool.take_all(), *found], state["length"])
+        pool.put(piece for span in stretches for piece in _recut(span, size))
     pool.commit()
     return state
 
 
-def with_new_parts(saved: Mapping[str, Any], sources: Sequence[Sequence[int]]) -> dict[str, Any]:
-    """`sources` lists, for each new part of a streaming model, the old ones that it overlaps.
-
-    A new part has carried a batch only if all of those had. So no batch is lost.
-    """
-    state = migrated(saved, saved.get("seed", 0))
-    accounts = list(map(Account.from_text, state["leases"].values()))
-    state["leases"] = {}
+def end_leases(state: dict[str, Any]) -> BatchPool:
+    """Gives a pool that has all their unused batches back. The caller must `commit` it."""
     pool = BatchPool(state, SampleOrder(state))
-    unused = [span for each in accounts for span in (*each.uncarried(), *each.ahead())]
-    repeated = 0
-    for span in (*pool.take_all(), *unused):
-        counts = [
-            [span.carried[at] if at < len(span.carried) else 0 for at in old] for old in sources
-        ]
-        repeated += max(max(each) - min(each) for each in counts)
-        pool.put([replace(span, carried=trimmed(bytes(map(min, counts))))])
+    pool.put(leases.unused(state["leases"].values()))
+    state["leases"] = {}
+    return pool
+
+
+def cut_anew(state: dict[str, Any], cut: parts.Cut) -> None:
+    """Makes these the model's parts. A state that names none is taken to have had them.
+
+    A new part has carried a batch if all its values had. The old parts' counts are kept for the
+    values of the others.
+    """
+    texts, text = state["parts"], cut.to_text()
+    if not texts or texts[0] == text:
+        state["parts"] = texts or [text]
+        return
+    cuts = list(map(parts.from_text, texts))
+    *firsts, width = itertools.accumulate((each.parts for each in cuts), initial=0)
+    ways = [
+        [[first + at for at in old] for first, old in zip(firsts, sources, strict=True) if old]
+        for sources in zip(*map(cut.sources, cuts), strict=True)
+    ]
+    pool, longest = end_leases(state), 0
+    for span in pool.take_all():
+        had, longest = span.carried.ljust(width, b"\0"), max(longest, len(span.carried))
+        has = bytes(max((min(had[at] for at in old) for old in each), default=0) for each in ways)
+        pool.put([replace(span, carried=trimmed(has + had))])
     pool.commit()
-    if repeated:
-        log.warning(
-            "About %d batches had reached only some of the old parts, and will count twice in some "
-            "of the weights. A multiple of the old number of parts avoids that.",
-            repeated,
-        )
-    return state
+    state["parts"] = [text, *(t for t, at in zip(texts, firsts, strict=True) if at < longest)]
 
 
-def _recut(span: Span, size: int) -> Iterator[Span]:
-    """Batches of at most that size, with nothing against them."""
-    old = span.record
-    for batch in span.batches():
-        for first in range(0, batch.size, size):
-            record = Record(old.without, old.only[first : first + size], owed=old.owed)
-            start = batch.start + (0 if old.only else first)
-            yield Span(start, min(size, batch.size - first), carried=batch.carried).with_record(
-                record
-            )
+def _before_a_scrap(state: Mapping[str, Any]) -> Span | None:
+    """The fresh samples to deal apart, if the new size would end this epoch on a batch of one."""
+    size, left = state["batch_size"], -state["next"] % state["length"]
+    return Span(state["next"], min(left, size + 1)) if left % size == 1 else None
+
+
+def _stretches(found: Iterable[Span], length: int) -> list[Span]:
+    """Batches with nothing against them. Neighbors that the same parts lack become one."""
+    joined: list[Span] = []
+    for batch in sorted((b for span in found for b in span.batches()), key=lambda b: b.start):
+        old, last = batch.record, joined[-1] if joined else None
+        new = batch.with_record(Record(old.without, old.only, owed=old.owed))
+        follows = last and last.stop == new.start and new.start % length and not old.only
+        if last and follows and (last.carried, last.noted) == (new.carried, new.noted):
+            joined[-1] = replace(last, size=last.size + new.size)
+        else:
+            joined.append(replace(new, serial=0))
+    return joined
+
+
+def _recut(batch: Span, size: int) -> Iterator[Span]:
+    """Batches of at most that size. BatchNorm refuses one sample, so a last one gets a second."""
+    edges, only = [*range(0, batch.size, size), batch.size], batch.record.only
+    if size > 2 and len(edges) > 2 and batch.size % size == 1:
+        edges[-2] -= 1
+    if not (batch.carried or batch.noted) and (full := len(edges) - 3) > 0:
+        yield Span(batch.start, size, full)
+        del edges[:full]
+    for first, stop in itertools.pairwise(edges):
+        piece = replace(batch, start=batch.start + (0 if only else first), size=stop - first)
+        yield piece.noting(only=only[first:stop])

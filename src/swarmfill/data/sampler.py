@@ -10,7 +10,7 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from swarmfill.data import batch_notes, resuming, spans
+from swarmfill.data import batch_notes, leases, resuming, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
 from swarmfill.data.pool import BatchPool
@@ -79,6 +79,10 @@ class Sampler:
         """Under DiLoCo, the batches set aside for this worker. Its rank then plays no part."""
         self.reads = 0
         """How often the program has asked for its batch. It is not replicated."""
+        self.was_asked = False
+        """Whether the program has asked for a batch of the coming step. It is not replicated."""
+        self.leftover: object = None
+        """What a DiLoCo's worker has left for the next adapter in this process."""
         self.in_hand = 0
         """The position in `lease` of the batch that the next `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
@@ -89,16 +93,19 @@ class Sampler:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
         self._name_replaced()
-        inner_step = self._asked_for(inner_step)
+        return self._indices(self.span(rank, size, self._asked_for(inner_step)))
+
+    def span(self, rank: int, size: int, inner_step: int) -> Span | None:
+        """For adapters: that batch, with what is known of it."""
         if self.lease:
-            return self._indices(self.lease.batch(inner_step))
+            return self.lease.batch(inner_step)
         if not 0 <= rank < size:
             raise ValueError(f"There is no rank {rank} among {size} workers.")
         if not 0 <= inner_step < self.state["inner_steps"]:
             raise ValueError(f"A step has {self.state['inner_steps']} batches, not {inner_step}.")
         dealt = Lease(spans=tuple(spans.numbered(self._deal(self.open_pool(), size), 0)))
         first = self._turn(rank, size) * self.state["inner_steps"]
-        return self._indices(dealt.batch(first + inner_step))
+        return dealt.batch(first + inner_step)
 
     @staticmethod
     def put_back(
@@ -106,8 +113,8 @@ class Sampler:
     ) -> bytes:
         """Returns a `note` for `commit`, which says that the gradient leaves this batch out.
 
-        `faulty` blames the whole batch, and `samples` blames only those indices. Notes can be
-        concatenated.
+        `faulty` blames the whole batch, and `samples` blames only those indices. With neither and
+        no gradient, the step counts against no batch. Notes can be concatenated.
         """
         return batch_notes.encode_note(inner_step, faulty or len(samples) > 0, samples)
 
@@ -125,12 +132,21 @@ class Sampler:
         for rank, name, failure in sorted(_outcomes(update, applied)):
             share = list(spans.numbered(shares.pop(rank, ()), 0))
             notes = batch_notes.decode_notes(update.notes.get(rank, b""))
-            settlement.tried(name, share, notes, failure, spans.total(share) > 1 or rank in used)
+            # With no gradient, only a bare `commit(None)` may stand for one that was not finite.
+            said = notes.values()
+            is_idle = not any(n.faulty for n in said) if said else rank in update.idle_ranks
+            if is_idle and name in update.declared:
+                pool.put(share)
+            else:
+                settlement.tried(
+                    name, share, notes, failure, spans.total(share) > 1 or rank in used
+                )
         for name, rank in update.absent.items():
             settlement.unheard(name, shares.pop(rank, ()))
         for share in shares.values():  # These were left out through no fault of the batches.
             pool.put(share)
         settlement.finish(update.absent)
+        self.state["leases"], self.was_asked = {}, False
         pool.commit()
         return settlement.overflows
 
@@ -172,6 +188,11 @@ class Sampler:
         return resuming.copied(self.state)
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
+        self.rewind(state_dict)
+        self.leftover = None
+
+    def rewind(self, state_dict: Mapping[str, Any]) -> None:
+        """For adapters: loads a state, while the model stays as it is."""
         self._require_length(state_dict)
         self.shown = None
         self.state.update(resuming.migrated(state_dict, self._settings["seed"]))
@@ -181,7 +202,7 @@ class Sampler:
         return resuming.resumed(saved, self._settings)
 
     def _asked_for(self, inner_step: int | None) -> int:
-        self.reads += 1
+        self.reads, self.was_asked = self.reads + 1, True
         return self.in_hand if inner_step is None else inner_step
 
     def _shown(self) -> Sampler:
@@ -217,6 +238,7 @@ class Sampler:
     def _deal(self, pool: BatchPool, size: int) -> list[Span]:
         """Takes out one step's batches: those that are ready again, and then fresh ones."""
         pool.set_size(size)
+        pool.put(leases.unused(self.state["leases"].values()))  # From a stage under a DiLoCo.
         # A voter that leaves is absent for some steps before the record that says why. The only
         # worker that is present must not get a batch that may just have ended the other.
         ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)
@@ -247,6 +269,7 @@ class Sampler:
             if not inner_step:
                 self._deal(pool := self.open_pool(), size)
                 pool.step += 1
+                self.state["leases"] = {}
                 pool.commit()
 
     def _indices(self, batch: Span | None) -> Batch:

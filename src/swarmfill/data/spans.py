@@ -75,7 +75,10 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
     serial: int = 0
     """The first batch's place in the lease or share that holds it."""
     carried: bytes = b""
-    """For each part of the model, how many of the leading batches it got under earlier leases."""
+    """For each part of the model, how many of the leading batches it got under earlier leases.
+
+    The parts of earlier cuts of the model follow: see `parts`.
+    """
     noted: Record | None = None
     """None in place of an empty record, which is the usual case."""
 

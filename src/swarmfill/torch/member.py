@@ -378,7 +378,7 @@ class Worker:
         sampler = require_sampler(self._training)
         with contextlib.suppress(SwarmfillError):
             if before := self._training.say(self.core, last_word.note(batch.seed)):
-                stack.callback(sampler.load_state_dict, before)
+                stack.callback(sampler.rewind, before)
 
     def __enter__(self) -> Self:
         return self

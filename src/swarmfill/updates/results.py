@@ -24,6 +24,9 @@ from swarmfill.updates.gradients import in_pieces
 SKIPPED = object()
 """What the library's own `apply` returns if an update has contributors, and still steps nothing."""
 
+IDLE_MARK = b"\xba\x7c\x1d\x1e\x9d\xf5\xc8\x03"
+"""Ends the note of a member that did not ask its sampler for a batch. No `apply` sees it."""
+
 
 class Means:
     """Reuses memory for large means, unless the program still has a view of the last one.
@@ -112,6 +115,8 @@ class Update:
 
     _lifted: tuple[bytes, float] | None = field(default=None, repr=False, compare=False)
     """The sum and the weight times a power of two, if the weights are too small for `payload`."""
+    idle_ranks: frozenset[int] = field(default=frozenset(), repr=False)
+    """For the `Sampler`: the ranks in `declared` that never asked for their batches."""
 
     @classmethod
     def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool, means: Means) -> Update:
@@ -122,6 +127,12 @@ class Update:
             lifted = payload, math.ldexp(stepped.weight, stepped.lift)
             with np.errstate(under="ignore"):
                 payload = _lowered(payload, stepped.reduction, stepped.lift)
+        notes, silent = dict(stepped.notes), stepped.nonfinite.values()
+        idle = frozenset(rank for rank in silent if notes.get(rank, b"").endswith(IDLE_MARK))
+        for rank in idle:
+            notes[rank] = notes[rank].removesuffix(IDLE_MARK)
+            if not notes[rank]:
+                del notes[rank]
         return cls(
             stepped.step,
             stepped.contributors,
@@ -135,7 +146,7 @@ class Update:
             scope,
             partial,
             stepped.declared,
-            stepped.notes,
+            notes,
             stepped.absent,
             stepped.departed,
             stepped.reduction,
@@ -144,6 +155,7 @@ class Update:
             stepped.arrived,
             stepped.length,
             lifted,
+            idle,
         )
 
     @functools.cached_property

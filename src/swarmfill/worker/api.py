@@ -29,7 +29,7 @@ from swarmfill.state.parts import Declaration, Touches
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.updates import gradients
-from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
+from swarmfill.updates.results import IDLE_MARK, Commit, JoinReport, Statistics, Update
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
@@ -174,6 +174,9 @@ class Worker(_Peer):
             return self._resume()
         if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
             gradient, note = None, b""  # Its batch may be another worker's by now.
+        if gradient is None and self._samplers and not any(s.was_asked for s in self._samplers):
+            marked = memoryview(note).tobytes() + IDLE_MARK  # Its batch has not failed.
+            note = marked if len(marked) <= events.MAX_NOTE_BYTES else note
         reduction, take = (
             life.standing.reduction if life.standing else "mean",
             self._engine.sidecar.take,
@@ -200,6 +203,10 @@ class Worker(_Peer):
             self._engine.meter.leave(time.monotonic(), life.step, tokens)
         self._review_rescue()
         return result
+
+    @functools.cached_property
+    def _samplers(self) -> list[Sampler]:
+        return _samplers_in(self._state)
 
     def _give_early(
         self, step: int, gradient: Any, weight: float, period_s: float

@@ -39,10 +39,8 @@ def test_the_weights_the_momentum_and_the_inner_step_are_kept(
     assert not torch.equal(laid_end_to_end(again), laid_end_to_end(first))
 
 
-@pytest.mark.parametrize(("parts", "is_exact"), [(8, True), (3, False), (1, False)])
-def test_a_batch_that_only_some_parts_have_carried_is_not_lost(
-    configs, tmp_path, caplog, parts, is_exact
-):
+@pytest.mark.parametrize("parts", [8, 3, 1])
+def test_a_batch_that_only_some_parts_have_carried_is_not_lost(configs, tmp_path, parts):
     """Each sample has a weight of its own in each of eight rows. `counts` has no rounding."""
 
     def build(parts):
@@ -67,5 +65,4 @@ def test_a_batch_that_only_some_parts_have_carried_is_not_lost(
         for batch in worker.batches(range(64)):
             model[0][:, batch].sum().backward()
             worker.commit()
-    assert counts.unique().tolist() == ([1] if is_exact else [1, 2])
-    assert ("count twice" not in caplog.text) == is_exact
+    assert counts.unique().tolist() == [1]

@@ -20,6 +20,11 @@ class Checksum:
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         self._sums = [_sum_of_bits(local(each)) for each in tensors]
 
+    @property
+    def values(self) -> set[int]:
+        """Each tensor's, but for those of zeros, which tell no model from another."""
+        return set(map(int, self._sums)) - {0}
+
     def matches(self, other: Checksum) -> bool:
         return list(map(int, self._sums)) == list(map(int, other._sums))
 

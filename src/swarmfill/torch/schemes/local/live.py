@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 
+from swarmfill.data.parts import edges
 from swarmfill.outer.passes import Passes
 from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
@@ -54,7 +55,7 @@ class Live:
         self._firsts = list(map(first_value, self._params))
         self._reads = all(speaks_for(param, rank) for param in self._params)
         self._starts = list(itertools.accumulate(map(torch.numel, self._params), initial=0))
-        self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
+        self._edges = edges(self._starts[-1], parts)
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
         self._turns = [0] * parts
@@ -126,12 +127,6 @@ class Live:
             for each in (rows, *self._copies(param)):
                 with _flat(each) as weights:
                     _add(weights[own], values[flat].to(weights.device), self._turns[part])
-
-    def spans(self, mask: int) -> list[tuple[int, int]]:
-        """The ranges of values that the parts in a mask cover, with neighbors joined."""
-        runs = itertools.groupby(range(mask.bit_length()), lambda part: mask >> part & 1)
-        covered = (list(parts) for is_set, parts in runs if is_set)
-        return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
 
     def _places(self, part: int) -> range:
         """The indices of the parameters that overlap the part."""

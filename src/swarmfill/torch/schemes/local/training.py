@@ -18,7 +18,6 @@ from torch.utils import _pytree as pytree
 from swarmfill.config import Config
 from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
-from swarmfill.errors import ConfigError
 from swarmfill.outer.progress import Progress, Timing
 from swarmfill.state.arrivals import Arrivals
 from swarmfill.state.layout import Description, Load
@@ -26,6 +25,7 @@ from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.device.devices import Device
 from swarmfill.torch.member import GaveUp, Worker
 from swarmfill.torch.memory import kept_from_children
+from swarmfill.torch.schemes import stages
 from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
@@ -103,6 +103,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._retry_backoffs = self._skipped = 0
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
+        self._leftover: stages.Leftover | None = None
 
     def _take_model(self) -> None:
         """A founder's weights become the group's. After an earlier worker in this process:
@@ -112,6 +113,9 @@ class LocalTraining(Scheme, Generic[S]):
           batches that they hold are not dealt again. A write before leaving is part of training.
         - Any others are taken as they are, unless they may hold batches that would be dealt again.
         """
+        if self.sampler and self.sampler.leftover is not self._leftover:
+            stages.take_over(self.sampler, self._model.parameters())
+            self._left_at = None  # Another adapter has had the sampler since.
         left_at, own = self._left_at, False
         if left_at and self._inner.has_given():
             if self.state.in_step:
@@ -121,16 +125,16 @@ class LocalTraining(Scheme, Generic[S]):
             if self.state.in_step:
                 self._catch_up()
         elif left_at and self.sampler and self.state.in_step and self._may_hold_unsent_steps():
-            raise ConfigError(
-                "Cannot found again: the model has been changed since its worker left, and that "
-                "worker had trained on batches that the group has not received. Nothing says "
-                "whether these weights hold them. Nothing has changed. Save a checkpoint before "
-                "leaving, call swarmfill.restore(), which deals those batches again, and then "
-                "change the model."
-            )
+            raise stages.unknown_weights()
         if self._take_live() and own and left_at and self._lender:
             self._lender.adopt(*left_at)
+        self._leave_over(None)
         self.state.in_step = False
+
+    def _leave_over(self, state: dict[str, Any] | None) -> None:
+        self._leftover = stages.Leftover(state, *self._inner.checksums()) if state else None
+        if self.sampler:
+            self.sampler.leftover = self._leftover
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._joining = True
@@ -181,6 +185,8 @@ class LocalTraining(Scheme, Generic[S]):
             thread.close()
             self._sync_thread = self.state.before_load = None
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
+            differs = self._left_at and self._borrower.has_begun and not self._finished
+            self._leave_over(self._borrower.own_state(self._core.name) if differs else None)
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
@@ -243,9 +249,7 @@ class LocalTraining(Scheme, Generic[S]):
         assert self._sync_thread
         self._sync_thread.say_last(note)
 
-    def _step_inner(
-        self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
-    ) -> bool:
+    def _step_inner(self, core: api.Worker, loss: float | None, idle: bool) -> bool:
         """Trains on the batch in hand, or puts it back if its gradient is not finite.
 
         A bad batch is tried many times, which must not cost the loss scale a halving each.
@@ -256,7 +260,7 @@ class LocalTraining(Scheme, Generic[S]):
             bool(batch and batch.record.workers),
         )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
-        began = time.monotonic()
+        muted, began = stages.reached(self.sampler, batch, inner.params), time.monotonic()
         used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
         core._engine.meter.optimized(time.monotonic() - began)
         if not used:

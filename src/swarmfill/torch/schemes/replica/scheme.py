@@ -30,8 +30,10 @@ from swarmfill.torch.member import (
     sampler_entries,
 )
 from swarmfill.torch.ranks.team import open_model
+from swarmfill.torch.schemes import stages
 from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.gradients import GradientWatch
+from swarmfill.torch.schemes.local.live import mute_gradients
 from swarmfill.torch.schemes.padding import padding_in
 from swarmfill.torch.schemes.replica.compression import Dense
 from swarmfill.torch.schemes.replica.counts import Counts
@@ -180,6 +182,7 @@ class Replica(Scheme):
         self._restored_step = step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
+        stages.take_over(self.sampler, self._model.parameters())
         if step != self._restored_step and EMPTY_STEPS in self.state.notes:
             if ancestry.ancestor_at(group_step := step + self.state.notes[EMPTY_STEPS]):
                 step = group_step  # The program gave the `step` of a worker that has closed.
@@ -207,6 +210,9 @@ class Replica(Scheme):
             raise ValueError("The optimizer is in eval(). Call its train() before a forward pass.")
         if core.ranked:
             self._watch.check(self._vector.named, self._idle)
+        if core.ranked and self.sampler and self.sampler.state["parts"]:  # After a streaming stage.
+            batch, vector = self.sampler.span(*self.place(core)), self._vector
+            mute_gradients(vector.params, stages.reached(self.sampler, batch, vector.named))
         return self._commit(core, loss, weight)
 
     def sit_out(self, core: api.Worker) -> Commit:

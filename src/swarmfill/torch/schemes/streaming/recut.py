@@ -9,7 +9,6 @@ from collections.abc import Sequence
 
 import torch
 
-from swarmfill.data import resuming
 from swarmfill.outer.screening import Memory
 from swarmfill.state import contents
 from swarmfill.state.layout import Description, Tensor
@@ -53,8 +52,6 @@ class Recut:
         )
         outer["sizes"] = Memory.of(len(places), outer.get("sizes")).with_new_parts(sources).plain()
         outer.pop("padding", None)
-        if "sampler" in values:
-            values["sampler"] = resuming.with_new_parts(values["sampler"], sources)
         (flat := tensors.Flat()).encode(values)
         specs = tuple(spec for spec, _ in stream)
         description = Description(specs, flat.values, saved.description.seeded)

@@ -19,7 +19,10 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
+from swarmfill.data import batch_notes, resuming
 from swarmfill.data.leases import Lease
+from swarmfill.data.lending import Report
+from swarmfill.data.parts import Cut
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.net import forks
@@ -203,6 +206,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
+        self._tell_parts(self._schedule.parts)
         if not self._synced.syncs:
             parts = list(map(self._synced.weights, range(self._schedule.parts)))
             masks.require_none(parts, self._inner.params, self._inner.decayed)
@@ -222,6 +226,15 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         with self._landing.entering():
             return super()._enter(how, config, **options)
+
+    def _tell_parts(self, parts: int) -> None:
+        if self.sampler:
+            sizes = {name: param.numel() for name, param in self._inner.params.items()}
+            resuming.cut_anew(self.sampler.state, Cut(parts, sizes))
+
+    def _report(self) -> Report:
+        """The rest of a note is for the header's entries."""
+        return self._borrower.report(batch_notes.LONGEST_BYTES)
 
     def _take_shift(self) -> None:
         self._schedule.shift = self._synced.shift
@@ -244,6 +257,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         levels = (1 << int(settings["bits"])) - 1, (1 << self._synced.bits) - 1
         self._synced.memory = self._synced.memory.scaled(levels[0] / levels[1])
         self._recut.fill()
+        self._tell_parts(before.parts)  # An earlier release's sampler has not recorded them.
+        self._tell_parts(self._schedule.parts)
         self._synced.seals.bind(None)
         self._fell_short = False
 
@@ -326,7 +341,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         idle = all(param.grad is None for param in inner.stepped.values())
         batch = self._borrower.in_hand
         carried = batch.mask if batch else 0
-        if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
+        if used := self._step_inner(core, loss, self._group_is_idle):
             excuse = self._excuses.of_step(batch, inner.gradient_norm())
             step = Work(1, weight, int(not idle), excuse)
             for part, work in enumerate(self._work):
@@ -411,7 +426,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._mend(thread, not header.spoiled)
         self.state.keep_seeded()
         before = self._merge(thread, header.draining)
-        pending, report = any(work.steps for work in self._work), self._borrower.report()
+        pending, report = any(work.steps for work in self._work), self._report()
         header = header._replace(trained_to=self._trained_to, idle_steps=self._idle_steps)
         thread.tell(header._replace(pending=pending, report=report), resting)
         if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
@@ -506,7 +521,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._idle_steps = min(synced.idle_steps, self._step - self._trained_to)
 
     def _start_again(self, thread: StreamingSyncThread) -> None:
-        thread.cancel(self._borrower.report())
+        thread.cancel(self._report())
         self._restart()
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:

@@ -1,0 +1,95 @@
+"""A program leaves a DiLoCo in mid-epoch, and goes on with a new adapter and the same sampler."""
+
+import gc
+import weakref
+
+import pytest
+import torch
+
+from swarmfill import ConfigError, Sampler
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from tests.torch.support import together
+
+LENGTH = 120
+
+
+class Program:
+    """Each sample has a weight of its own in each row of the second table, and adds 1 to it."""
+
+    def __init__(self, inner_steps=1):
+        self.model = torch.nn.ParameterList(torch.zeros(12, LENGTH, 64) for _ in range(2))
+        self.sampler = Sampler(LENGTH, inner_steps=inner_steps)
+
+    def adapter(self, scheme, first=1, **options):
+        self.optimizer = torch.optim.SGD(list(self.model)[first:], lr=1)
+        if scheme is StreamingDiLoCo:
+            options |= {"inner_steps": 12, "precision": torch.float32, "outer_momentum": 0}
+        return scheme(self.model, self.optimizer, sampler=self.sampler, **options)
+
+    def train(self, worker, batches=None):
+        for count, batch in enumerate(worker.batches(range(LENGTH)), 1):
+            (-self.model[1][:, batch].sum()).backward()
+            worker.commit()
+            if count == batches:
+                break
+
+    def counts_after(self, adapter, config):
+        """How often each sample has reached each weight, once that adapter has used them all."""
+        table = self.model[1]
+        counts = (table.detach() > 0.25).float()
+
+        def count(*_):
+            if table.grad is not None:
+                counts.sub_(table.grad)
+
+        self.optimizer.register_step_pre_hook(count)
+        with adapter.found(config) as worker:
+            self.train(worker)
+        return counts.unique().tolist()
+
+
+@pytest.mark.parametrize("weights", ["own", "synced"])
+@pytest.mark.parametrize(
+    ("scheme", "options"),
+    [
+        (Replica, {"probe": False}),
+        (DiLoCo, {"inner_steps": 1}),
+        (StreamingDiLoCo, {"first": 0, "parts": 5}),
+    ],
+)
+def test_each_sample_counts_once_across_a_streaming_stage_and_the_next(
+    configs, scheme, options, weights
+):
+    program = Program()
+    with (first := program.adapter(StreamingDiLoCo)).found(configs[0]) as worker:
+        program.train(worker, 30)
+    if weights == "synced":
+        program.model.load_state_dict(first.synced(), strict=False)
+    assert program.counts_after(program.adapter(scheme, **options), configs[0]) == [1]
+
+
+def test_the_next_stage_makes_up_for_what_another_worker_had_half_sent(configs):
+    programs = Program(), Program()
+    firsts = [each.adapter(StreamingDiLoCo) for each in programs]
+    together(configs, firsts, lambda index, worker: programs[index].train(worker, 20))
+    program = programs[0]
+    assert program.counts_after(program.adapter(Replica, probe=False), configs[0]) == [1]
+
+
+def test_the_steps_of_half_a_plain_round_are_not_dealt_again(configs):
+    program = Program(inner_steps=8)
+    with program.adapter(DiLoCo, inner_steps=8).found(configs[0]) as worker:
+        program.train(worker, 12)
+    assert program.counts_after(program.adapter(StreamingDiLoCo), configs[0]) == [1]
+
+
+def test_weights_that_may_or_may_not_hold_the_unsent_steps_are_refused(configs):
+    program = Program()
+    with (first := program.adapter(StreamingDiLoCo)).found(configs[0]) as worker:
+        program.train(worker, 30)
+    first, worker, before = weakref.ref(first), None, program.sampler.state_dict()
+    program.model[1].data.mul_(0.9)
+    with pytest.raises(ConfigError, match="the model has been changed since its worker left"):
+        program.adapter(Replica).found(configs[0]).close()
+    gc.collect()
+    assert program.sampler.state == before and first() is None
