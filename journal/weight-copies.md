@@ -31,6 +31,6 @@ Most optimizers are thus left alone after three steps. An average from 0 that is
 busy machine). With two tensors of state for each of its 290 parameters, a look after a step takes 3 to 7 ms. PyTorch's own optimizers are not looked at. The optimizers of `pytorch_optimizer` and four of `schedulefree` ran
 150 steps with and without weight decay. Of those that can step plainly, 232 runs ended with no declaration, and only FTRL was refused.
 
-**What it gives up.** The trials could see an optimizer that hides the weights in sums, as FTRL does. The table refuses that one by name, and an unknown one passes. So does a quantized copy.
+**What it gives up.** The trials could see an optimizer that hides the weights in sums, as FTRL does. The table refuses that one by name, and an unknown one [once it has undone three syncs](bugs/own-ftrl-undoes-every-sync.md).
 A flat vector is noticed if it begins with a group's first or last parameter. The table's entries for libraries other than `pytorch_optimizer` and `schedulefree` come from
 reading published sources, and have not been run. A missing entry is a refusal that names the argument.

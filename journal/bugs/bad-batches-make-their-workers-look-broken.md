@@ -26,5 +26,8 @@ The figures are of a pair on the sampler alone, with one step's data left when t
 | 80 | 373 | 77 |
 | **160** | 550 | 153 |
 
+**Under streaming.** One bad sample is enough, since its batch's halves are other batches. Dealing a failed batch to a worker that does not look broken was tried, and not kept. Over 12 seeds
+of 203 samples it cut the mean from 287 syncs to 256 for three workers, and from 214 to 177 for four. Soon all of them look broken.
+
 **Test.** `tests/data/test_quarantine.py::test_bad_batches_that_make_all_workers_look_broken_hold_up_no_fresh_one` shows the part that is fixed.
 `tests/known/test_blame.py::test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures`, which is expected to fail.
