@@ -130,8 +130,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._idle = self._failed = self._is_work_unsent = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
-        self._began_at = 0
-        """The inner step of the masters that the model was last given."""
+        self._began_in = 0
+        """The round whose masters the model was last given."""
         self._missed: list[torch.Tensor] = []
         """With no sampler, the masters from which a trainer began whose round ended without it."""
         self._done = self._used = self._moves = self._group_step = 0
@@ -165,7 +165,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return super()._found(config, size, step)
 
     def _catch_up(self) -> None:
-        if self._began_at != self._tally.steps:
+        if self._began_in != self._tally.rounds:
             self._restart()
 
     def _may_hold_unsent_steps(self) -> bool:
@@ -292,7 +292,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if any(each.draining for each in answers.values()):
             steps = max(each.taken for each in answers.values())
         self._tally = _Tally(tally.rounds + 1, tally.steps + steps)
-        self._is_work_unsent = any(a.pending and not a.claim.offer for a in answers.values())
+        unsent = any(each.pending and not each.claim.offer for each in answers.values())
+        self._is_work_unsent = unsent or bool(update.absent and not self.sampler)
         excused = {
             name for name in update.declared if name in answers and not answers[name].spoiled
         }
@@ -325,8 +326,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _keep_missed_work(self, judged: set[str]) -> None:
         """No sampler would deal those steps again, so they go out with the trainer's next round."""
-        thread = self._sync_thread
-        has_work = thread and thread.in_round and self._weight and not self.sampler
+        is_its_round = self._sync_thread and self._began_in == self._tally.rounds - 1
+        has_work = is_its_round and self._weight and not self.sampler
         if has_work and self._core.name not in judged:
             masters = self._vector.params
             self._missed = shortage.patiently(lambda: [each.detach().clone() for each in masters])
@@ -500,8 +501,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
                         live.cpu() - _as_given(began_from[at], live)
                     )
                 live.copy_(master)
-            self._missed = []
-            self._held = self._began_at = self._step = self._tally.steps
+            self._missed, self._began_in = [], self._tally.rounds
+            self._held = self._step = self._tally.steps
         if self.team:
             self.team.scatter()
         self._averaged.restart()

@@ -156,11 +156,6 @@ class PlainSyncThread(SyncThread):
 
     # Its own thread.
 
-    @property
-    def in_round(self) -> bool:
-        """Whether the trainer's model began from the weights that the group has now."""
-        return self._end is None
-
     def called(self, answers: Mapping[str, Answer]) -> None:
         """Comes at the end of a roll call's `apply`."""
         with self._changed:
