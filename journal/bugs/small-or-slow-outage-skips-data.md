@@ -8,7 +8,7 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** Each try judged by its own probes alone, so one lucky draw ended the wait, and each blame raised the usual share.
 
-**Fix.** [A worker's reads are pooled into one test](../outage-test.md). A wait ends only when the batch loads or its time is over.
+**Fix.** [A worker's reads are pooled into one test](../outage-test.md). A wait ends only when something that failed loads, or its time is over.
 
 **Cost.** Up to 256 probes while unusually many fail, and 3 more for each earlier blame of a batch. A ruined file of several batches that is read in order now costs a wait, however small its share of the data.
 

@@ -406,7 +406,7 @@ def test_a_usual_share_of_reads_that_time_out_is_not_probed_at_length(monkeypatc
     for start in range(0, 2000, 4):
         sampler.state["next"] = start
         reader.load(0, 1, 0)
-    assert sum(map(sum, probed)) < 2 * len(probed)
+    assert sum(sum(each.values()) for each in probed) < 2 * len(probed)
 
 
 class Slow(list):

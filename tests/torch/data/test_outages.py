@@ -74,3 +74,13 @@ def test_a_steady_share_of_nones_is_logged_and_costs_no_step_and_no_wait(monkeyp
         train(sampler, storage, 100, collate_fn=without_nones)
     assert (sampler.first_open(), storage.waited_s) == (200 * 32, 0)
     assert "gave None for samples" in caplog.text
+
+
+def test_a_bad_sample_does_not_prolong_an_outage_or_hide_the_next(storage):
+    sampler = Sampler(len(storage), 32)
+    reader = train(sampler, storage, 100)
+    storage.ruined = sampler.batch(0, 1)[:1]
+    for _ in range(2):
+        storage.go_away(lambda index: index % 2)
+        train(sampler, storage, 30, reader)
+    assert sampler.skipped == 1 and storage.waited_s < 2 * 30

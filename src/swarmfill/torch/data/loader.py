@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 OUTAGE_S = 300.0
 """How long a data set that has been readable may be unreadable, before that is believed."""
 _CONTROLS = 3
+_WITNESSES = 8
+"""So many of the samples that failed are tried again, to see whether the storage is back."""
 _PROBES, _MOST_PROBES = 64, 256
 """The second is for when unusually many fail."""
 _PROBING_S, _SOUND_RUN, _MORE_FOR_A_FAULT = 0.25, 6, 3
@@ -140,11 +142,15 @@ class Loader:
         if not (is_noted or batch.faults or seen.in_ruins):  # The last two were bound to fail.
             reads.note(len(batch), failed=True)
         give_up_at, pause_s = time.monotonic() + OUTAGE_S, 0.1
-        dice, probed = random.Random(f"{batch.seed} {batch.faults}"), list[bool]()
+        dice, probed = random.Random(f"{batch.seed} {batch.faults}"), dict[int, bool]()
+        witnesses: list[int] = []
         while True:
+            if not all(self._fails(self._probe_of(batch, index)) for index in witnesses):
+                reads.outage_ended(failures_before)  # The batch may have a bad sample besides.
+                probed.clear()
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
-            probed += self._probe(batch, dice) if works or not seen.last_read else []
+            probed |= self._probe(batch, dice) if works or not seen.last_read else {}
             if not isinstance(loaded := self._alone(batch), _Failure | Partial):
                 reads.outage_ended(failures_before)
                 return loaded
@@ -153,13 +159,15 @@ class Loader:
             works = works or (not seen.last_read and 0 < len(bad) < len(batch))
             has_waited = time.monotonic() >= give_up_at
             if works and has_waited:
-                reads.failures_lasted(sum(probed) / max(len(probed), 1))
+                reads.failures_lasted(sum(probed.values()) / max(len(probed), 1))
                 seen.in_ruins = True
             if works and not reads.show_outage:
                 log.warning("Cannot load samples %s: %s", bad or batch, _said(error))
                 return verdict
             if has_waited or not (works or seen.last_read):
                 raise error
+            failed = [index for index, fails in probed.items() if fails][:_WITNESSES]
+            witnesses = failed or [x for x in bad if self._fails(self._probe_of(batch, x))]
             log.warning("The data cannot be read, so this worker waits: %s", _said(error))
             time.sleep(pause_s := min(2 * pause_s, 10.0))
 
@@ -178,16 +186,14 @@ class Loader:
         controls += (dice.sample(range(length), len(batch)) for _ in range(_CONTROLS))
         return not all(self._fails(batch.like(indices)) for indices in controls)
 
-    def _probe(self, batch: Batch, dice: random.Random) -> list[bool]:
+    def _probe(self, batch: Batch, dice: random.Random) -> dict[int, bool]:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         reads, length = self._seen.reads, self._sampler.length
-        # A `collate_fn` may refuse a single sample, which says nothing about the storage.
-        last = self._seen.last_read
-        collates = last is not None and not self._fails(last.like(last[:1]))
+        collates = self._probe_of(batch, 0).collates
         waits, run = reads.show_outage, _SOUND_RUN + _MORE_FOR_A_FAULT * batch.faults
         fails, hurry_at = list[bool](), time.monotonic() + _PROBING_S
-        draws = dice.sample(range(length), min(_MOST_PROBES, length))
-        for index in (each for each in draws if each not in batch):
+        draws = [x for x in dice.sample(range(length), min(_MOST_PROBES, length)) if x not in batch]
+        for index in draws:
             fails.append(self._fails(Probe(batch.like([index]), collates)))
             is_enough = len(fails) >= _PROBES or time.monotonic() > hurry_at
             if not waits:  # Once a wait has begun, no lucky draw ends it.
@@ -197,7 +203,12 @@ class Loader:
                 is_enough |= fails[-1] and reads.show_outage
             if is_enough:
                 break
-        return fails
+        return dict(zip(draws, fails, strict=False))
+
+    def _probe_of(self, batch: Batch, index: int) -> Probe:
+        """A `collate_fn` may refuse a single sample, which says nothing about the storage."""
+        last = self._seen.last_read
+        return Probe(batch.like([index]), last is not None and not self._fails(last.like(last[:1])))
 
     def _fails(self, batch: Batch | Probe) -> bool:
         return isinstance(self._alone(batch), _Failure)
