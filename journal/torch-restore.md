@@ -27,11 +27,7 @@ unchanged program. Only a `Sampler` says which of its values are settings. An `e
 Replacing `T_max` in the loaded scheduler does not work: `CosineAnnealingLR` makes each rate from the last, so a finished run
 stays at 0. Scaling the rate by the ratio of old and new fails for `eta_min` and for any change of shape. So the new scheduler is
 played from step 0, which is right for any scheduler that depends on the step alone. The tests compare it with a run that had
-that schedule from the start, for eleven changes. `ReduceLROnPlateau` cannot be played, and keeps its reductions unless the rate
-itself is new.
-
-A `LambdaLR`'s function is in no state dict. Evaluating it after the load would catch a new one, but a function that reads
-something which `after_step` changes would then break an unchanged program's bits. One step at the old rate is the lesser harm.
+that schedule from the start, for eleven changes. [Plateaus, functions and schedulers that count for themselves](new-schedules.md) need more.
 
 ## How it loads
 

@@ -9,8 +9,9 @@ One that writes it first, over an earlier checkpoint, and is killed before `supe
 
 **Cause.** The draft or the mark, and the rotation, are inside Swarmfill's `_save_checkpoint`. A class above it runs before and after them. The manual promises the mark to any saving method.
 
-**Tried.** Nothing. Such a subclass may rename or read the finished folder, so it must see it finished. A file that is written in `_save` or `save_model` is inside the mark.
+**Fix.** Older checkpoints are deleted only after the outermost `_save_checkpoint` has returned, so a whole one is left. Such a subclass may rename or read the finished folder, so it must see it finished.
+A mark of its own therefore lies beside the folder until that call returns. A resume passes over a marked folder, or is refused if it has no other.
 
-**Fix.** Older checkpoints are now deleted only after the outermost `_save_checkpoint` has returned, so a whole one is left. The newest may still lack the subclass's file or have a later one, as under `Trainer` alone, and the manual says so.
+**Cost.** A kill while the subclass only reads the folder, as for an upload, costs that checkpoint unless the mark is deleted. A callback that calls `_save_checkpoint` itself leaves no mark.
 
-**Test.** `tests/torch/integrations/test_folders.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint` and the test after it.

@@ -13,6 +13,7 @@ from swarmfill.torch import Replica
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica
 from tests.torch.runs import Run
 from tests.torch.schedulers import SCHEDULERS, stock, third
+from tests.torch.state.components import Box
 from tests.torch.support import replicated, train
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -128,6 +129,17 @@ def test_a_checkpoint_with_no_curve_resumes_with_another_size(kind):
     second.step = first.step
     second.training.resume_paces(first.state.notes["paces"], ())
     assert second.rates(48)[::3] == pytest.approx(first.rates(16))
+
+
+def test_a_function_that_reads_what_after_step_changes_is_not_taken_for_a_new_one():
+    def steered(model):
+        box, optimizer = Box(), torch.optim.SGD(model.parameters())
+        scheduler = stock.LambdaLR(optimizer, lambda _: box.decay)
+        steer = functools.partial(setattr, box, "decay")
+        return optimizer, Replica(model, optimizer, scheduler, extra={"box": box}, after_step=steer)
+
+    first = Flat(steered).train(3)
+    assert replicated(Flat(steered).restore(first).state) == replicated(first.state)
 
 
 def rates_of(run):

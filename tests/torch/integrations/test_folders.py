@@ -13,7 +13,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
-from swarmfill.torch.integrations import spares
+from swarmfill.torch.integrations import spares, trainer_saving
 from tests.torch.integrations.kills import Killed, dead_writer_of, kill
 from tests.torch.integrations.programs import (
     Loop,
@@ -188,6 +188,23 @@ def test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint(group)
 
     train(group(), Own, max_steps=2, save_steps=1, save_total_limit=1)
     assert list(Path("out").glob("checkpoint-*/head.pt"))
+
+
+@pytest.mark.parametrize("first", [False, True], ids=["after its base", "before it"])
+def test_a_folder_that_a_subclass_was_writing_is_not_resumed_from(group, first):  # noqa: F811
+    class Own(Trainer):
+        def _save_checkpoint(self, model, trial):
+            if not (first and self.state.global_step == 2):
+                super()._save_checkpoint(model, trial)
+            if self.state.global_step == 2:
+                kill()
+
+    train(group(), max_steps=2, save_steps=1)
+    train(group(), Own, max_steps=2, save_steps=1)
+    assert trainer_saving.whole_for("out/checkpoint-2") == "out/checkpoint-1"
+    shutil.rmtree("out/checkpoint-1")
+    with pytest.raises(ConfigError, match="own _save_checkpoint did not finish"):
+        trainer_of(group(), max_steps=3).train(True)
 
 
 def test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed(group):  # noqa: F811

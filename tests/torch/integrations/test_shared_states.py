@@ -1,10 +1,28 @@
 """Whatever a tool's checkpoint holds of the program's objects, a joiner has too."""
 
+import collections
+import copy
+import dataclasses
+import enum
+import random
+from pathlib import Path
+
 import pytest
 import torch
 
+from swarmfill.torch.integrations.hooked import Hooked, Kept
+from tests.torch.integrations.pairs import hear, tell
 from tests.torch.integrations.pairs import together as together
-from tests.torch.integrations.programs import Large, Loop, Steps
+from tests.torch.integrations.programs import (
+    Counting,
+    Judged,
+    Large,
+    Loop,
+    Steps,
+    callbacks,
+    lightning_trainer,
+)
+from tests.torch.integrations.tools import DATA, lightning, loader_of, trainer_of, transformers
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -19,3 +37,158 @@ def test_those_who_begin_a_run_take_the_founders_state(together, kind):
         return steps.count - own.step, own.began_afresh
 
     assert together(work) == [(1000, True)] * 2
+
+
+class Converting(Counting):
+    def state(self):
+        return {"args": {"begun": self.begun}, "attributes": {"ended": int(self.ended)}}
+
+
+class Stopping(Converting, transformers.EarlyStoppingCallback):
+    early_stopping_patience, early_stopping_patience_counter = 9, 0
+
+    def on_train_begin(self, *_, **__):
+        pass
+
+
+@pytest.mark.parametrize("kind", [Converting, Stopping])
+def test_a_trainers_callback_is_shared_whatever_its_types_and_bases(together, kind):
+    def work(group, index):
+        trainer, counting = trainer_of(group(), max_steps=2, save_strategy="no"), kind()
+        counting.begun, counting.ended = 100 * (index + 1), torch.tensor(100 * (index + 1))
+        trainer.add_callback(counting)
+        trainer.train()
+        return counting.begun, counting.ended.item()
+
+    assert together(work) == [(102, 102)] * 2
+
+
+class ByHooks:
+    def on_save_checkpoint(self, *given):
+        del given[-1]["state_dict"][min(given[-1]["state_dict"])]
+        given[-1]["own"] = {"count": self.count}
+
+    def on_load_checkpoint(self, *given):
+        self.count = given[-1]["own"]["count"]
+
+
+class Stopper(callbacks.EarlyStopping):
+    def state_dict(self):
+        return {**super().state_dict(), "count": self.count}
+
+    def load_state_dict(self, state):
+        super().load_state_dict(state)
+        self.count = state["count"]
+
+
+def test_all_that_lightning_saves_of_the_programs_objects_is_shared(together):
+    class Data(Steps, lightning.LightningDataModule):
+        def train_dataloader(self):
+            return loader_of()
+
+        def val_dataloader(self):
+            return loader_of(DATA[:2])
+
+    def work(group, index):
+        module, data = type("Module", (ByHooks, Judged), {})(), Data()
+        own = [type("Callback", (ByHooks, lightning.Callback), {})(), Stopper("loss")]
+        for each in (holders := (module, data, *own)):
+            each.count = index
+        lightning_trainer(group(), callbacks=own, max_epochs=2).fit(module, data)
+        return [each.count for each in holders]
+
+    assert together(work) == [[0] * 4] * 2
+
+
+def test_what_the_hooks_of_save_state_keep_is_shared(together):
+    def work(group, index):
+        loop, kept = Loop(group(), [torch.ones(2)] * 40), {"average": index}
+        loop.accelerator.register_save_state_pre_hook(
+            lambda _, __, folder: torch.save(kept, Path(folder, "own.pt"))
+        )
+        loop.accelerator.register_load_state_pre_hook(
+            lambda _, folder: kept.update(torch.load(Path(folder, "own.pt")))
+        )
+        loop.run()
+        return kept
+
+    assert together(work) == [{"average": 0}] * 2
+
+
+def test_a_state_that_can_be_read_only_after_the_join_is_taken_then(together):
+    class Late(Steps):
+        def state_dict(self):
+            return {"count": self.count, "best": self.best}
+
+    def work(group, index):
+        if index:
+            hear("under way")
+        loop, late = Loop(own := group(), [torch.ones(2)] * 400), Late()
+        loop.accelerator.register_for_checkpointing(late)
+        for _ in loop.accelerator.epochs(steps=60):
+            for batch in loop.loader:
+                if index:
+                    tell("joined")
+                elif own.step == 5:
+                    tell("under way")
+                    hear("joined")
+                loop.usual(batch)
+                late.count += 1
+                if own.step >= 50:
+                    late.best = 0
+        return late.count, own.save()._counts().stale
+
+    assert together(work, size=1) == [(60, False)] * 2
+
+
+class Task(enum.StrEnum):
+    TEXT, CODE = "text", "code"
+
+
+@dataclasses.dataclass
+class Opaque:
+    count: int
+    seconds: float = 0.0
+
+
+def state_of(seed, count, seconds, opaque):
+    """One seed gives one shape. Gives the state, and whether it has a count that none can send."""
+    draw, hidden = random.Random(seed), []
+
+    def make(depth):
+        if not depth or draw.random() < 0.3:
+            leaves = [count, seconds, torch.tensor([count]), Task.CODE, Path("out"), None, {count}]
+            hidden.append(leaf := draw.choice(leaves + [Opaque(count, seconds)] * opaque))
+            return leaf
+        items = [make(depth - 1) for _ in range(draw.randint(1, 3))]
+        keys = draw.sample(["a", "b", 1, (2, 3), Task.TEXT, Path("key")], len(items))
+        named = dict(zip(keys, items, strict=True))
+        kinds = collections.OrderedDict(named), collections.defaultdict(int, named), named
+        return draw.choice([items, tuple(items), collections.deque(items, 5), *kinds])
+
+    return make(3), any(isinstance(each, Opaque) for each in hidden)
+
+
+@pytest.mark.parametrize("opaque", [False, True])
+def test_a_joiner_has_the_founders_state_but_for_its_clocks_or_is_refused(opaque):
+    def hooked(box):
+        return Hooked([Kept(box, lambda: copy.deepcopy(box[-1]), box.append)])
+
+    for seed in range(150):
+        ours, hidden = state_of(seed, 7, 1.5, opaque)
+        founder = hooked(first := [ours])
+        joiner = hooked(second := [state_of(seed, 0, 9.5, opaque)[0]])
+        before = founder.read()
+        first.append(state_of(seed, 7, 2.5, opaque)[0])
+        founder.note_commit(before)
+        left = joiner.load(founder.read(), {})
+        whys = [why or joiner.load_large(name, founder.read_large()) for name, why in left.items()]
+        assert any(whys) == hidden, seed
+        assert hidden or repr(second[-1]) == repr(state_of(seed, 7, 9.5, opaque)[0]), seed
+
+
+def test_a_state_that_contains_itself_counts_as_missing():
+    state = {"count": 1}
+    state["again"] = state
+    founder, joiner = (Hooked([Kept(each, each.copy, each.update)]) for each in (state, {}))
+    assert "contains itself" in joiner.load(founder.read(), {})["dict 1"]

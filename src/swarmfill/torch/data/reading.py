@@ -29,6 +29,33 @@ class Partial(NamedTuple):
     missing: Sequence[int]
 
 
+class Micro(NamedTuple):
+    """One of the batches whose gradients a worker accumulates for a step."""
+
+    batch: Any
+    samples: int
+
+
+class Split(NamedTuple):
+    """A `collate_fn` that makes several batches. One that the loader gives as None is skipped.
+
+    Each is read by itself, since a data set may give a batch whole and not as a list.
+    """
+
+    collate: Callable[[Any], Any]
+    size: int
+    fills: bool
+    """With `drop_last`, a batch that has lost bad samples is filled with repeats of the others."""
+
+    def __call__(self, read: Callable[[list[int]], Any], indices: list[int]) -> list[Micro]:
+        pieces = (indices[at : at + self.size] for at in range(0, len(indices), self.size))
+        micros = (Micro(self.collate(read(self._filled(piece))), len(piece)) for piece in pieces)
+        return [micro for micro in micros if micro.batch is not None]
+
+    def _filled(self, piece: list[int]) -> list[int]:
+        return [piece[at % len(piece)] for at in range(self.size)] if self.fills else piece
+
+
 class Reader(Dataset[Any]):
     """Stands between a `DataLoader` and its data set, of which each process has its own copy.
 
@@ -38,7 +65,7 @@ class Reader(Dataset[Any]):
     def __init__(
         self,
         dataset: Any,
-        collate: Callable[[Any], Any],
+        collate: Callable[[Any], Any] | Split,
         start: Callable[[int], object] | None = None,
     ) -> None:
         self._dataset, self._collate, self._start = dataset, collate, start
@@ -56,19 +83,28 @@ class Reader(Dataset[Any]):
         if batch.epoch != self._epoch:
             _set_epoch(dataset, batch.epoch)
             self._epoch = batch.epoch
-        with seeded(batch.seed):
+        missing: dict[int, None] = {}
+
+        def read(indices: list[int]) -> Any:
             if read_many := getattr(dataset, "__getitems__", None):
-                samples = read_many(list(batch))
+                samples = read_many(list(indices))
             else:
-                samples = [dataset[index] for index in batch]
-            listed = samples if isinstance(samples, list) else ()
-            missing = [index for index, each in zip(batch, listed, strict=False) if each is None]
-            if not isinstance(request, Probe):
-                whole = self._collate(samples)
-                return Partial(whole, missing) if missing else whole
-            if missing:
+                samples = [dataset[index] for index in indices]
+            listed = zip(indices, samples if isinstance(samples, list) else (), strict=False)
+            missing.update(pair for pair in listed if pair[1] is None)
+            if missing and isinstance(request, Probe):
                 raise LookupError(f"the data set gave None for sample {batch[0]}")
-            return self._collate(samples) if request.collates else None
+            return samples
+
+        with seeded(batch.seed):
+            if isinstance(request, Probe) and not request.collates:
+                read(list(batch))
+                return None
+            if isinstance(self._collate, Split):
+                whole = self._collate(read, list(batch))
+            else:
+                whole = self._collate(read(list(batch)))
+            return Partial(whole, list(missing)) if missing else whole
 
 
 def collated(batch: Any) -> Any:

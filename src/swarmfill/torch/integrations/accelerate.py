@@ -20,8 +20,15 @@ from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.stepping import params_of
-from swarmfill.torch.integrations import folders, in_place, rotation, spares
-from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
+from swarmfill.torch.integrations import folders, in_place, lookahead, rotation, spares
+from swarmfill.torch.integrations.accelerate_states import SaveStateHooks
+from swarmfill.torch.integrations.group import (
+    Group,
+    Idle,
+    require_one_process,
+    require_values,
+    seed_of,
+)
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.integrations.versions import require_names
@@ -53,6 +60,7 @@ class Accelerator(accelerate.Accelerator):
         """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
         self._loss: Any = None
+        self._lookahead = lookahead.Lookahead()
 
     def epochs(self, count: float | None = None, *, steps: int | None = None) -> Iterator[int]:
         """Founds or joins, and gives the number of each epoch that is left. Then it leaves."""
@@ -66,6 +74,10 @@ class Accelerator(accelerate.Accelerator):
         group, models, accumulate = self.group, self._models, self.gradient_accumulation_steps
         saved, self._progress.saved = self._progress.saved, None
         self._accumulate, self._begins_anew = accumulate, group.founds and not saved
+        hooked = [Kept.of(each) for each in self._custom_objects if not self._replicates(each)]
+        if hooks := SaveStateHooks(self):
+            hooked.append(Kept.of(hooks)._replace(is_costly=True))
+        self._lookahead = lookahead.Lookahead()
         group.start(
             models[0] if len(models) == 1 else torch.nn.ModuleList(models),
             self._optimizers,
@@ -80,7 +92,7 @@ class Accelerator(accelerate.Accelerator):
             saved=saved,
             counts_epochs=False,
             iterates=False,  # `prepare` makes a loader of its own.
-            hooked=[Kept.of(each) for each in self._custom_objects if not self._replicates(each)],
+            hooked=hooked,
         )
         try:
             while group.replica.steps_left():
@@ -98,6 +110,7 @@ class Accelerator(accelerate.Accelerator):
             group.end()
             raise
         finally:
+            self._lookahead.close()
             self._turn, self._broken_off, self._overran = None, False, False
             if not group.replica.steps_left():
                 group.end()
@@ -133,8 +146,9 @@ class Accelerator(accelerate.Accelerator):
 
     def backward(self, loss: torch.Tensor, **kwargs: Any) -> None:
         """Each batch counts by its samples, also where a step has fewer than usual."""
+        self._lookahead.close()
         if self._at_the_end():  # No step will use this gradient.
-            self._overran = True
+            self._overrun()
             super().backward(loss, **kwargs)
             return
         if self._turn and self._turn.stepped:
@@ -235,11 +249,17 @@ class Accelerator(accelerate.Accelerator):
     def _own_batches(self) -> Iterator[Any]:
         """The program's loader, to look at. A loop that trains after the run's end gets no more."""
         assert self._loader
+        self._lookahead.may_hold &= not self._at_the_end()
         for batch in self._loader.target:
             yield send_to_device(batch, self.device) if self.device_placement else batch
             if self._overran:
                 self._overran = False
                 return
+
+    def _overrun(self) -> None:
+        if self._lookahead.may_hold:
+            raise lookahead.refusal()
+        self._overran = True
 
     def _at_the_end(self) -> bool:
         return self.group.running and not (self._turn or self.group.replica.steps_left())
@@ -258,10 +278,12 @@ class Accelerator(accelerate.Accelerator):
             )
         while share := group.next_share():
             self._loss, rates = None, _rates_of(self._optimizers)
+            self._lookahead.given = given = []
             for at, micro in enumerate(share):
                 self.sync_gradients, self._turn = at == len(share) - 1, (turn := _Turn(at))
                 placed = self.device_placement
-                yield send_to_device(micro.batch, self.device) if placed else micro.batch
+                given.append(send_to_device(micro.batch, self.device) if placed else micro.batch)
+                yield given[-1]
             # A look at the loader from inside the loop has begun this turn again, or the next.
             if self._turn and not (turn.stepped or turn.backward):
                 turn = self._turn
@@ -322,6 +344,8 @@ class Accelerator(accelerate.Accelerator):
         evaluates = not (torch.is_grad_enabled() and any(each.training for each in self._models))
         if (turn.backward and has_gradient) or evaluates:
             raise ValueError("Call optimizer.step() for each batch.")
+        if not turn.backward:
+            self._lookahead.note_skipped(self._models)
         self._commit()
 
     def _commit(self) -> None:
@@ -362,8 +386,9 @@ class Accelerator(accelerate.Accelerator):
     def _on_step(self, optimizer: _Optimizer) -> None:
         if not (self._turn or _with_gradients(optimizer)):  # As after an epoch's last batch.
             return
+        self._lookahead.close()
         if self._at_the_end():
-            self._overran = True
+            self._overrun()
             return
         turn = self._require_turn("optimizer.step()")
         if self.sync_gradients and not turn.stepped:
@@ -430,8 +455,7 @@ class _Loader(Idle):
     def __init__(self, loader: Any, accelerator: Accelerator) -> None:
         super().__init__(loader)
         self._accelerator = accelerator
-        generator = getattr(loader.sampler, "generator", None) or torch.default_generator
-        self.seed = generator.initial_seed() % (1 << 63)
+        self.seed = seed_of(loader)
 
     def __len__(self) -> int:
         return len(self.target)

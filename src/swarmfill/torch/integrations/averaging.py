@@ -36,7 +36,6 @@ class Averaging:
         """By a callback's `id` and the kind of index: that of the group's last update."""
         self._asked = False
         self._show_latest: Callable[[], None] = lambda: None
-        self._asked_at_epoch: dict[int, bool] = {}
 
     def options(self) -> dict[str, Any]:
         """For `Replica`."""
@@ -53,11 +52,11 @@ class Averaging:
             own: dict[str, Any] = {
                 "_swap_models": functools.partial(self._swap, each._swap_models),
                 "_copy_average_to_current": functools.partial(
-                    self._end, leave, each, rule, each._copy_average_to_current
+                    self._end, leave, each._copy_average_to_current
                 ),
             }
             if rule:
-                own["should_update"] = self._decline
+                own["should_update"] = functools.partial(self._should_update, leave, rule)
                 for hook in _own_hooks(each):
                     own[hook] = functools.partial(self._watch, each, hook)
             for name, method in own.items():
@@ -84,22 +83,26 @@ class Averaging:
         if not self._swapped:
             self._pause.close()
 
-    def _end(
-        self, leave: Callable[[], object], each: Any, rule: Any, copy: Any, model: Any
-    ) -> None:
-        """Lightning also takes in an epoch that a request to stop has cut short."""
+    def _end(self, leave: Callable[[], object], copy: Any, model: Any) -> None:
         leave()
-        replica = self._group.replica
-        cut = replica.epoch_step and (replica.stopped or replica.steps_left())
-        asked = rule and cut and self._asked_at_epoch.get(id(each), True)
-        if asked and rule(epoch_idx=replica.sampler.epoch):
-            each._average_model.update_parameters(model)
         copy(model)
 
-    def _decline(self, *_: object, **__: object) -> bool:
+    def _should_update(
+        self,
+        leave: Callable[[], object],
+        rule: Callable[..., bool],
+        step_idx: int | None = None,
+        epoch_idx: int | None = None,
+    ) -> bool:
+        """The group makes every update but that for an epoch which a request to stop cuts short."""
         self._asked = True
         self._show_latest()  # Lightning's hook has compared it by now.
-        return False
+        replica = self._group.replica
+        cut = replica.epoch_step and (replica.stopped or replica.steps_left())
+        if epoch_idx is None or not (cut and self._module.trainer.fit_loop.done):
+            return False
+        leave()
+        return rule(epoch_idx=epoch_idx)
 
     def _watch(self, each: Any, hook: str, trainer: Any, *args: Any, **kwargs: Any) -> None:
         """A subclass's hook must ask `should_update` wherever the group has made an update."""
@@ -115,8 +118,6 @@ class Averaging:
         finally:
             self._show_latest()
             self._show_latest = lambda: None
-        if not by_step:
-            self._asked_at_epoch[id(each)] = self._asked
         if due and not self._asked:
             raise ConfigError(
                 f"The {hook} of {type(each).__name__} has left out an update of the average, which "

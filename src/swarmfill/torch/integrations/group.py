@@ -20,7 +20,7 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
 from swarmfill.torch.compat.wrappers import bare
-from swarmfill.torch.data.reading import seeded
+from swarmfill.torch.data.reading import Micro, Split, seeded
 from swarmfill.torch.integrations import passing, stages
 from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
@@ -38,13 +38,6 @@ _LOADER_OPTIONS = (
     "multiprocessing_context",
     "prefetch_factor",
 )
-
-
-class Micro(NamedTuple):
-    """One of the batches whose gradients a worker accumulates for a step."""
-
-    batch: Any
-    samples: int
 
 
 class Tally(NamedTuple):
@@ -81,7 +74,7 @@ class Group:
         self.replica: PlannedReplica
         self.worker: Worker
         """Both are there once the training has begun."""
-        self.began = self.running = False
+        self.began = self.running = self._ended = False
         self._tallied, self._is_padding = b"", False
         self._own_draws = contextlib.ExitStack()
         self.share: list[Micro] | None = None
@@ -145,7 +138,7 @@ class Group:
             )
         self._dataset, micro = _dataset_of(loader), _size_of(loader)
         self._loading = {name: getattr(loader, name) for name in _LOADER_OPTIONS}
-        self._loading["collate_fn"] = _Split(
+        self._loading["collate_fn"] = Split(
             loader.collate_fn, micro, loader.batch_sampler.drop_last
         )
         dropped = _dropped_by(loader)
@@ -156,6 +149,7 @@ class Group:
             shuffle=_shuffles(loader, epochs),
             seed=seed,
         )
+        self._order = loader.batch_sampler.sampler
         self._subclassed = loader if iterates and passing.is_own(loader) else None
         if self._subclassed is not None:
             passing.try_loader(loader, self._loading, epochs)
@@ -179,12 +173,16 @@ class Group:
         self._lockstep = Lockstep(own, self.replica, self.worker, self._allow_stale)
         cast(PaddedWorker, self.worker).pads = bool(own)
         self._devices = {each.device for each in model.parameters()}
-        self.running = self.began = True
+        self.running, self.began, self._ended = True, True, False
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
         self.follow_tally()
 
     def begin_epoch(self) -> None:
         """`next_share` then gives what is left of the group's epoch."""
+        order, epoch = self._order, self.replica.sampler.epoch
+        is_due = passing.is_own(order) and self.replica.steps_left()
+        if is_due and not passing.passes_order(order, [epoch]):
+            raise _unknown_order(order, f"Nothing of epoch {epoch} was committed")
         self.replica.begin_epoch()
         self.draw_alike()
         self.share = None
@@ -245,7 +243,12 @@ class Group:
     def save(self) -> Saved:
         """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
         return Saved.of(
-            self.step, self.worker.core, self.replica, self._objects(), self._lockstep.stale
+            self.step,
+            self.worker.core,
+            self.replica,
+            self._objects(),
+            self._lockstep.stale,
+            self._ended,
         )
 
     def stop_early(self) -> None:
@@ -260,6 +263,7 @@ class Group:
         if self.running:
             core = self.worker.core
             stages.note_end(core._engine.life.run or b"", core.step - self.replica.stopped)
+            self._ended = True
             self.close()
 
     def close(self) -> None:
@@ -293,6 +297,12 @@ class Group:
         return self.began and not self.replica.state.notes["resumed"]
 
     @property
+    def resumed_stage(self) -> str:
+        """The `stage` of what the founder resumed from, until the run has taken a step."""
+        notes = self.replica.state.notes
+        return str(notes["stage"]) if self.worker.step == notes["first_states"][0] else ""
+
+    @property
     def stamp(self) -> Stamp:
         return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
 
@@ -316,7 +326,7 @@ class Group:
         self, saved: Saved | None, new_stage: bool, tally: Tally | None, hooked: Hooked
     ) -> None:
         notes = self.replica.state.notes
-        notes["founded_ns"] = time.time_ns()
+        notes["founded_ns"], notes["stage"] = time.time_ns(), saved.stage if saved else ""
         if saved:
             saved.resume(self.replica, new_stage)
         if tally:
@@ -360,30 +370,18 @@ def require_one_process(count: int) -> None:
         )
 
 
+def seed_of(loader: Any) -> int:
+    """The one that the loader's own order would follow."""
+    generator = getattr(loader.sampler, "generator", None) or torch.default_generator
+    return int(generator.initial_seed() % (1 << 63))
+
+
 def require_values(model: torch.nn.Module) -> None:
     if any(param.is_meta for param in model.parameters()):
         raise ConfigError(
             "The tool moves the model to its device, so it cannot take one that was built on the "
             "meta device. Nothing was started. Build it on a real device, with any weights."
         )
-
-
-class _Split(NamedTuple):
-    """A `collate_fn` that makes several batches. One that the loader gives as None is skipped."""
-
-    collate: Callable[[Any], Any]
-    size: int
-    fills: bool
-    """With `drop_last`, a batch that has lost bad samples is filled with repeats of the others."""
-
-    def __call__(self, samples: Sequence[Any]) -> list[Micro]:
-        pieces = (samples[at : at + self.size] for at in range(0, len(samples), self.size))
-        micros = (Micro(self.collate(self._filled(piece)), len(piece)) for piece in pieces)
-        return [micro for micro in micros if micro.batch is not None]
-
-    def _filled(self, piece: Sequence[Any]) -> Sequence[Any]:
-        short = self.fills and len(piece) < self.size
-        return [piece[at % len(piece)] for at in range(self.size)] if short else piece
 
 
 def _dropped_by(loader: Any) -> int:
@@ -416,14 +414,15 @@ def _shuffles(loader: Any, epochs: float | None) -> bool:
     known = shuffles or isinstance(order, data.SequentialSampler)
     if not (known and len(order) == len(loader.dataset)):
         raise _unknown_order(order)
-    kind = data.RandomSampler if shuffles else data.SequentialSampler
-    if passing.is_own(order) and not passing.passes_order(order, kind, epochs):
+    if passing.is_own(order) and not passing.passes_order(
+        order, passing.first_tried(order, epochs)
+    ):
         raise _unknown_order(order)
     return shuffles
 
 
-def _unknown_order(order: object) -> ConfigError:
+def _unknown_order(order: object, done: str = "Nothing was started") -> ConfigError:
     return ConfigError(
         f"The group chooses the batches, and cannot follow the loader's {type(order).__name__}. "
-        "Nothing was started. Give the loader only a batch_size and shuffle."
+        f"{done}. Give the loader only a batch_size and shuffle."
     )

@@ -12,6 +12,7 @@ import lightning
 import torch
 from lightning.pytorch import callbacks
 from lightning.pytorch.loops import _FitLoop
+from lightning.pytorch.loops.fit_loop import RestartStage
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.trainer import call
 from lightning.pytorch.utilities.model_helpers import is_overridden
@@ -24,8 +25,9 @@ from swarmfill.torch.integrations.group import (
     Tally,
     require_one_process,
     require_values,
+    seed_of,
 )
-from swarmfill.torch.integrations.hooked import Kept
+from swarmfill.torch.integrations.lightning_states import kept_by
 from swarmfill.torch.integrations.saved import Saved, require_saved
 from swarmfill.torch.integrations.validation import Validation
 from swarmfill.torch.integrations.versions import require_names
@@ -35,7 +37,7 @@ __all__ = ["Group", "Strategy"]
 require_names(
     lightning,
     {
-        _FitLoop: "on_iteration_done _should_accumulate",
+        _FitLoop: "on_iteration_done restarted_mid_epoch _should_accumulate",
         call: "_call_callback_hooks _call_lightning_module_hook",
         callbacks.EarlyStopping: "_should_skip_check",
     },
@@ -43,6 +45,8 @@ require_names(
 
 _KEY, _OBJECTS = "swarmfill", "swarmfill_objects"
 """In a checkpoint."""
+_BEGUN, _ENDING = "begun", "ending"
+"""A checkpoint is from after an epoch's first hooks, or from just before its last."""
 
 
 class Strategy(SingleDeviceStrategy):
@@ -111,12 +115,19 @@ class Strategy(SingleDeviceStrategy):
         saved, self._saved = self._saved, None
         if saved and self._unused_at not in (None, trainer.current_epoch):
             saved = saved.with_new_schedules()._replace(epoch=trainer.current_epoch)
+        elif saved and trainer.fit_loop.restarted_mid_epoch:
+            epochs = trainer.fit_loop.epoch_progress.total
+            if not saved.has_ended(epochs.started):
+                saved = saved._replace(stage=_BEGUN)
+            elif epochs.processed < epochs.started:
+                saved = saved._replace(stage=_ENDING)
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
             if trainer.current_epoch != self._left_at:
                 saved = saved._replace(epoch=trainer.current_epoch)
         self._limits = trainer.max_steps, trainer.max_epochs
         self._averaging = Averaging(trainer, group)
+        seed = saved.seed if saved else seed_of(self._loader)
         group.start(
             self.lightning_module,
             self.optimizers,
@@ -128,12 +139,12 @@ class Strategy(SingleDeviceStrategy):
             epoch_steps=self._epoch_steps,
             scaler=getattr(self.precision_plugin, "scaler", None),
             clip_norm=trainer.gradient_clip_val,
-            seed=int(os.environ.get("PL_GLOBAL_SEED", 0)),
+            seed=int(os.environ.get("PL_GLOBAL_SEED", seed)),
             epoch_schedules=by_epoch,
             saved=saved,
             tally=_tally_of(trainer),
             further=self._averaging.options(),
-            hooked=[Kept.of(each) for each in trainer.callbacks if _has_own_state(each)],
+            hooked=kept_by(trainer),
         )
         self._left_at = None
         self._averaging.take_over(self._require_end)
@@ -147,6 +158,11 @@ class Strategy(SingleDeviceStrategy):
         self._validation = Validation(trainer, group, self._epoch_steps, self._accumulate)
         self._follow_epochs(started=False)
         self._follow_steps(group.step)
+        if group.resumed_stage == _BEGUN:  # Lightning then leaves out the epoch's first hooks.
+            loop._restart_stage = RestartStage.RESTARTED_MID_EPOCH
+            trainer.accumulate_grad_batches = self._accumulate
+        elif group.resumed_stage == _ENDING:
+            self._end_saved_epoch()
 
     def backward(self, closure_loss: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
         """Each batch counts by its samples, also where a step has fewer than usual."""
@@ -203,6 +219,17 @@ class Strategy(SingleDeviceStrategy):
             self._saved, self._unused_at = Saved(text, checkpoint.get(_OBJECTS)), None
         return checkpoint
 
+    def _end_saved_epoch(self) -> None:
+        """The callbacks that watch a metric are left out, since no checkpoint holds one."""
+        trainer, hook = self._trainer, "on_train_epoch_end"
+        progress = trainer.fit_loop.epoch_progress
+        for counts in (progress.total, progress.current):
+            counts.completed -= 1
+        call._call_callback_hooks(trainer, hook, monitoring_callbacks=False)
+        call._call_lightning_module_hook(trainer, hook)
+        trainer._logger_connector.reset_results()  # Or what they log would enter the next mean.
+        self._follow_epochs(started=False)
+
     def _commit(self) -> None:
         """Takes the next share too, since the loop must know now whether its epoch has ended."""
         loads = self.group.loads
@@ -240,7 +267,7 @@ class Strategy(SingleDeviceStrategy):
         """Those of one epoch. The loop goes by its counts, so they are set to the group's."""
         group, loop, accumulate = self.group, self._trainer.fit_loop, self._accumulate
         progress = loop.epoch_loop.batch_progress
-        if group.share:
+        if group.share or not group.running:
             raise _skipped_epoch(group.step)
         self._require_limits()
         self._follow_epochs(started=True)
@@ -327,13 +354,6 @@ def _accumulation_of(trainer: Any) -> int:
     if len(factors) > 1:
         raise _cannot_follow("a GradientAccumulationScheduler with several factors", "started")
     return int(factors.pop() if factors else trainer.accumulate_grad_batches)
-
-
-def _has_own_state(callback: Any) -> bool:
-    """That of Lightning's own is the group's already, or is about this worker's files and time."""
-    *owners, _ = (kind for kind in type(callback).__mro__ if "state_dict" in vars(kind))
-    bundled = any(kind.__module__.startswith("lightning.") for kind in owners)
-    return bool(owners) and not (bundled or isinstance(callback, callbacks.Checkpoint))
 
 
 def _set(counts: object, value: int) -> None:

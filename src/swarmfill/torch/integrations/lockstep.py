@@ -17,7 +17,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.state import codec
 from swarmfill.torch.integrations import attachments
-from swarmfill.torch.integrations.hooked import Hooked, States
+from swarmfill.torch.integrations.hooked import UNREAD, Hooked, States
 from swarmfill.torch.integrations.planned import ASK_AGAIN, PlannedReplica, Telling
 from swarmfill.torch.member import GaveUp, Worker
 from swarmfill.torch.state import tensors
@@ -69,6 +69,8 @@ class Lockstep:
             self._missing = hooked.load(_decoded(told.states if told else first), {})
             if worker.step != step:
                 self._seen, self._behind = None, bool(told)
+            else:  # Every hook that could make a state is still to run here too.
+                self._missing = {n: why for n, why in self._missing.items() if why != UNREAD}
 
     @property
     def stale(self) -> bool:
@@ -98,7 +100,7 @@ class Lockstep:
         if lead > (not is_first) and None not in self._missing.values():
             # Only a commit shows which entries are each worker's own.
             content = codec.encode(states) if self._has_committed else b""
-            short = self._short or any(states.get(name) for name in self._missing)
+            short = self._short or any(type(states.get(name)) is bytes for name in self._missing)
             replica.telling_hooked = self._seen or 0, codec.encode((worker.address, content, short))
         replica.answer = self._answer
         try:
@@ -147,10 +149,18 @@ class Lockstep:
             self._short = due.short or due.step < self._worker.step - self._replica.stopped
         elif due and (due.seen, due.step, due.short) == (seen, self._worker.step, False):
             self._short = False
+            self._load_unread(due)
         elif seen is None and self._has_committed and not told:  # Nobody else has such objects.
             seen = 0
         self._seen = None if seen is None else seen + 1
         self._behind = bool(told and (seen is None or told.seen > seen))
+
+    def _load_unread(self, due: Telling) -> None:
+        """An object that had no state to give may have counted the missed steps all the same."""
+        if names := [name for name, why in self._missing.items() if why == UNREAD]:
+            states = {name: each for name, each in _decoded(due.states).items() if name in names}
+            others = {name: why for name, why in self._missing.items() if name not in states}
+            self._missing = others | self._hooked.load(states, {})
 
     def _answer(self) -> list[bytes]:
         """For a worker that has asked for the large states in the commit that has just ended."""
@@ -220,7 +230,7 @@ class Lockstep:
     def _settle(self) -> None:
         """A joiner that cannot get a state is refused. A member may hold the run, so it goes on."""
         for name, why in self._missing.items():
-            if why in (None, _STALE):
+            if why in (None, _STALE, UNREAD):
                 continue
             text = f"this worker cannot get the state of {name.rpartition(' ')[0]}: {why}"
             if self._joining and not self._allow_stale:

@@ -10,7 +10,7 @@ import copy
 import itertools
 import math
 import random
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.data.reading import seeded
 
 _TRIED_BATCHES, _LOADED_BATCHES, _TRIED_EPOCHS = 256, 8, 100
-_REPEATS = 8
+_REPEATS, _TRIED_INDICES = 8, 1_000_000
 _PLAIN = int | float | str | None
 _REPLACED = "dataset", "batch_sampler", "persistent_workers"
 
@@ -30,16 +30,23 @@ def is_own(source: Any) -> bool:
     return type(source).__iter__.__module__.partition(".")[0] not in ("torch", "accelerate")
 
 
-def passes_order(order: Any, kind: Any, epochs: float | None) -> bool:
-    """Gives a sampler of that `kind` a known order in the place of PyTorch's."""
+def first_tried(order: Any, epochs: float | None) -> list[int]:
+    """The epochs whose order is tried before the run. Each is tried again as it begins."""
+    count = _count_of(epochs)
+    most = min(max(3, _TRIED_INDICES // max(len(order), 1)), _TRIED_EPOCHS)
+    return sorted({*range(min(count, most)), count - 1})
+
+
+def passes_order(order: Any, epochs: Iterable[int]) -> bool:
+    """Gives a sampler a known order in the place of PyTorch's."""
+    kind = data.RandomSampler if isinstance(order, data.RandomSampler) else data.SequentialSampler
     known = list(range(len(order)))
     if kind is data.RandomSampler:
         random.Random(0).shuffle(known)
     try:
         source = type("Known", (kind,), {"__iter__": lambda _: iter(known)})
         (twin := copy.copy(order)).__class__ = type("Twin", (type(order), source), {})
-        last = _count_of(epochs) - 1
-        for epoch in sorted({0, min(1, last), min(2, last), last}):
+        for epoch in epochs:
             with seeded(epoch):
                 getattr(twin, "set_epoch", id)(epoch)
                 if list(itertools.islice(twin, len(known) + 1)) != known:

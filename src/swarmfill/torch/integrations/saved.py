@@ -36,6 +36,8 @@ class _Counts(NamedTuple):
     stale: bool = False
     """Whether the state of one of the program's callbacks lacks steps."""
     curves: Sequence[Curve] = ()
+    ended: bool = False
+    """Whether the program had ended the run, as planned or before."""
 
 
 class Saved(NamedTuple):
@@ -45,6 +47,8 @@ class Saved(NamedTuple):
     """The average and the program's own objects, in a form that `weights_only` loads."""
     epoch: int | None = None
     """Where the data begins again, if the program has set its tool's count. It is not stored."""
+    stage: str = ""
+    """Where in its loop the tool saved, in the tool's own terms. It is not stored either."""
 
     @classmethod
     def of(
@@ -54,6 +58,7 @@ class Saved(NamedTuple):
         replica: PlannedReplica,
         objects: Mapping[str, Any],
         stale: bool,
+        ended: bool,
     ) -> Saved:
         notes, sampler = replica.state.notes, replica.sampler.state_dict()
         revoked = core._engine.credentials.revocations
@@ -61,7 +66,7 @@ class Saved(NamedTuple):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
         run, curves = core._engine.life.run or b"", replica.save_curves()
-        counts = _Counts(step, replica.epoch_step, sampler, *later, run, stale, curves)
+        counts = _Counts(step, replica.epoch_step, sampler, *later, run, stale, curves, ended)
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average
@@ -72,6 +77,11 @@ class Saved(NamedTuple):
     @property
     def seed(self) -> int:
         return int(self._counts().sampler["seed"])
+
+    def has_ended(self, epochs: int) -> bool:
+        """Whether the samples of so many epochs have been used, and no others."""
+        counts = self._counts()
+        return not counts.epoch_step and counts.sampler["next"] >= epochs * counts.sampler["length"]
 
     def require_current(self) -> None:
         if (counts := self._counts()).stale:
@@ -87,10 +97,11 @@ class Saved(NamedTuple):
         return self._replace(text=_text(self._counts()._replace(paces=[])))
 
     def is_earlier_stage(self, length: int, epochs: float | None) -> bool:
-        """Whether it is of other data, unless it was cut short in a run of as many `epochs`."""
+        """Whether it is of other data, unless it is from within a run of as many `epochs`."""
         saved = self._counts().sampler
         goes_on = (
             epochs is not None
+            and not self._counts().ended
             and saved["epochs"] == math.ceil(epochs)
             and saved["next"] < epochs * saved["length"]
         )

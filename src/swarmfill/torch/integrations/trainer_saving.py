@@ -14,6 +14,7 @@ from unittest import mock
 import torch
 import transformers
 
+from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from swarmfill.torch.integrations.group import Group
 from swarmfill.torch.integrations.manifest import files_in
@@ -39,7 +40,7 @@ _LIBRARIES = "transformers", "peft", "huggingface_hub", "torch", "swarmfill"
 def last_in(home: str) -> str | None:
     """A kill may leave the folder that `enable_jit_checkpoint` makes before it writes."""
     found = folders.numbered(Path(home), _PREFIX)
-    whole = list(filter(_is_finished, found))
+    whole = list(filter(_can_resume, found))
     return str(max(whole, key=found.__getitem__)) if whole else None
 
 
@@ -48,10 +49,16 @@ def whole_for(checkpoint: str) -> str:
     folder = Path(checkpoint)
     found = folders.numbered(folder.parent, _PREFIX)
     is_last = folder == max(found, key=found.__getitem__, default=None)
-    if is_last and not _is_finished(folder) and (last := last_in(str(folder.parent))):
+    if is_last and not _can_resume(folder) and (last := last_in(str(folder.parent))):
         log.warning("The save to %s did not finish. The run resumes from %s.", folder, last)
         folder = Path(last)
     whole = spares.require_whole(folder)
+    if whole == folder and (mark := _subclass_mark(folder)).exists():
+        raise ConfigError(
+            f"The program's own _save_checkpoint did not finish for {folder}, so its files may be "
+            "missing or of another save. Nothing was loaded. Resume from another checkpoint, or "
+            f"delete {mark} if they are right."
+        )
     return checkpoint if whole == Path(checkpoint) else str(whole)
 
 
@@ -135,7 +142,8 @@ class Saving(transformers.Trainer):
         with self._claim(trial) as draft:
             if draft:
                 draft.made_up, before = made_up, files_in(target)
-                self._save_checkpoint(model, trial)
+                with self._marking(target):
+                    self._save_checkpoint(model, trial)
                 skipped = before and before == files_in(target)  # It is an earlier run's.
                 if (by_itself := not self._drafted) and target.is_dir() and not skipped:
                     self.group.stamp.write_to(target)
@@ -145,6 +153,16 @@ class Saving(transformers.Trainer):
                 self._rotate(trial)
         if by_itself or self._placed:
             self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+
+    @contextlib.contextmanager
+    def _marking(self, target: Path) -> Iterator[None]:
+        """A subclass above this one may write to the folder while that looks finished."""
+        mark = _subclass_mark(target)
+        if not _is_a_librarys(self._save_checkpoint):
+            mark.touch()
+            folders.sync(mark.parent, [mark.name])
+        yield
+        mark.unlink(missing_ok=True)
 
     def _rotate(self, trial: Any) -> None:
         """It waits for the outermost `_save_checkpoint`, since a subclass may add its own files."""
@@ -190,7 +208,8 @@ class Saving(transformers.Trainer):
         def written() -> bool:
             moved = folders.stamp_of(target.with_name(_MOVED))
             was_moved = moved.replaces(stamp) and moved.step == stamp.step
-            return was_moved or folders.stamp_of(target).replaces(stamp)
+            is_there = folders.stamp_of(target).replaces(stamp)
+            return was_moved or (is_there and not _subclass_mark(target).exists())
 
         try:
             with folders.claim(target.parent, stamp, written) as self._draft:
@@ -346,6 +365,16 @@ def _uploading_no_hidden_folders() -> contextlib.AbstractContextManager[object]:
 
 def _is_finished(folder: Path) -> bool:
     return spares.is_finished(folder, _STATE)
+
+
+def _subclass_mark(folder: Path) -> Path:
+    real = folder.resolve()
+    return spares.path_for(real, real.parent, "subclass")
+
+
+def _can_resume(folder: Path) -> bool:
+    is_doubted = _subclass_mark(folder).exists() and spares.whole(folder) == folder
+    return _is_finished(folder) and not is_doubted
 
 
 def _may_be_best(folder: Path) -> bool:

@@ -5,12 +5,13 @@ from __future__ import annotations
 import functools
 import math
 import sys
+from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import torch
 import transformers
 import transformers.trainer
-from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import get_last_checkpoint
 
 from swarmfill.errors import ConfigError
@@ -21,8 +22,8 @@ from swarmfill.torch.integrations.group import (
     require_one_process,
     require_values,
 )
-from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in, whole_for
+from swarmfill.torch.integrations.trainer_states import kept_by
 from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Trainer"]
@@ -67,8 +68,13 @@ class Trainer(Saving):
         if checkpoint and checkpoint is not True:
             self._saved = saved_in(checkpoint := whole_for(checkpoint))
         self.callback_handler.callbacks.insert(0, self._flow)  # The others see the group's counts.
+        outermost: dict[str, Any] = {  # A subclass's own may be above this class, or below it.
+            "get_batch_samples": functools.partial(self._take_share, self.get_batch_samples),
+            "training_step": functools.partial(self._train_on, self.training_step),
+        }
         try:
-            return super().train(checkpoint, *args, **kwargs)
+            with mock.patch.multiple(self, **outermost):
+                return super().train(checkpoint, *args, **kwargs)
         finally:
             self.leave()
             self.remove_callback(self._flow)
@@ -97,11 +103,7 @@ class Trainer(Saving):
             seed=args.seed if args.data_seed is None else args.data_seed,
             saved=self._saved,
             tally=Tally(self._read_tally, self._write_tally),
-            hooked=[
-                Kept(each, functools.partial(_attributes, each), vars(each).update)
-                for each in self.callback_handler.callbacks
-                if isinstance(each, ExportableState) and each not in self._stoppers
-            ],
+            hooked=kept_by(self.callback_handler.callbacks),
         )
         self.begin_saving()
         self.optimizer: Any = Idle(self.optimizer, self._commit)
@@ -114,7 +116,9 @@ class Trainer(Saving):
             self.optimizer, self.lr_scheduler = self.optimizer.target, self.lr_scheduler.target
         self.group.close()
 
-    def get_batch_samples(self, _: Any, num_batches: int, device: torch.device) -> tuple[Any, Any]:
+    def _take_share(
+        self, get: Callable[..., Any], _: Any, num_batches: int, device: torch.device
+    ) -> tuple[Any, Any]:
         """The loop steps after a fixed number of batches, so a short share ends with empty ones."""
         self._catch_up()
         share = None if self.control.should_training_stop else self.group.next_share()
@@ -123,16 +127,18 @@ class Trainer(Saving):
         if not share or self._flow.stops:
             self.control.should_epoch_stop = self._flow.ran_out = True
             return [], None
-        batches, items = super().get_batch_samples((m.batch for m in share), len(share), device)
+        batches, items = get((m.batch for m in share), len(share), device)
         self._at, self._loss, self._items = 0, 0.0, None if items is None else float(items)
         self._flow.idle = False
         return batches + [{}] * (num_batches - len(batches)), items
 
-    def training_step(self, model: Any, inputs: Any, *args: Any, **kwargs: Any) -> torch.Tensor:
+    def _train_on(
+        self, step: Callable[..., Any], model: Any, inputs: Any, *args: Any, **kwargs: Any
+    ) -> torch.Tensor:
         if not inputs:
             return torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = 1 / self.group.fraction(self._at)
-        loss: torch.Tensor = super().training_step(model, inputs, *args, **kwargs)
+        loss: torch.Tensor = step(model, inputs, *args, **kwargs)
         self._at, self._loss = self._at + 1, self._loss + loss.item()
         return loss
 
@@ -221,12 +227,6 @@ class Trainer(Saving):
         self.state.best_metric, self.state.best_global_step, counts = tally
         for each, count in zip(self._stoppers, counts, strict=False):
             each.early_stopping_patience_counter = count
-
-
-def _attributes(callback: Any) -> dict[str, Any]:
-    """Those that a resume sets. One that `state` has converted cannot take its own place."""
-    own, exported = vars(callback), callback.state().get("attributes", {})
-    return {name: each for name, each in exported.items() if type(own.get(name)) is type(each)}
 
 
 class _Flow(transformers.TrainerCallback):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import functools
+import inspect
 import math
 import types
 import warnings
@@ -25,6 +26,7 @@ from swarmfill.torch.compat import stepping
 
 RATES = ("lr", "initial_lr", "max_lr", "min_lr")
 _CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
+_PLAIN = int, float, str, types.NoneType, types.ModuleType
 
 
 class Replay:
@@ -137,8 +139,22 @@ def _count(
 
 
 def _factor(function: Any, step: int) -> float | None:
-    """A callable object is not called, since that may change it."""
-    if isinstance(function, types.FunctionType | functools.partial):
-        with contextlib.suppress(Exception):  # It may read something that is yet to be made.
+    if _is_fixed(function):
+        with contextlib.suppress(Exception):  # It may not take that step.
             return float(function(step))
     return None
+
+
+def _is_fixed(value: Any, depth: int = 4) -> bool:
+    """Whether a function refers only to plain values, and so neither reads nor changes a state."""
+    if isinstance(value, functools.partial):
+        held = [value.func, *value.args, *value.keywords.values()]
+    elif isinstance(value, types.FunctionType):
+        try:
+            names = inspect.getclosurevars(value)
+        except ValueError:  # One of its variables is yet to be set.
+            return False
+        held = [*names.nonlocals.values(), *names.globals.values(), *(value.__defaults__ or ())]
+    else:
+        return isinstance(value, _PLAIN)
+    return depth > 0 and all(_is_fixed(each, depth - 1) for each in held)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import math
+import statistics
 import struct
+from collections import deque
 from collections.abc import Sequence
 
 import numpy as np
@@ -15,7 +17,7 @@ from swarmfill.torch.schemes.quantizer import Quantizer, pieces, scales
 from swarmfill.torch.schemes.vector import Vector
 from swarmfill.updates.results import Update
 
-_SAFE_SCALE = 1e36
+_SAFE_SCALE, _RECENT_STEPS = 1e36, 64
 _FLAG_SCALE = 2.0**-20
 """This is small, so that no flag is mistaken for a gradient's largest value."""
 _LOSS = struct.Struct("<xdd?")
@@ -48,8 +50,11 @@ class Dense:
         """Whether the whole mean is finite. Parameters outside `only` may be left out."""
         return vector.take_mean(update, only)
 
-    def settle(self, applied: bool | None) -> None:
-        """Records whether the last encoded gradient was applied. None means that is unknown."""
+    def settle(self, applied: bool | None, clipping: float = 1.0) -> None:
+        """Records whether the last encoded gradient was applied, and at what scale.
+
+        None means that is unknown.
+        """
 
     def __repr__(self) -> str:
         return "Dense()"
@@ -71,6 +76,7 @@ class Quantized(Dense):
         self._vector: Vector | None = None
         self._remainder = self._next = torch.empty(0)
         self._finite = self._still = True
+        self._clippings = deque([1.0], _RECENT_STEPS)
 
     def update_bytes(self, vector: Vector) -> int:
         return _row_count(vector) * self._quantizer.row_bytes
@@ -120,11 +126,15 @@ class Quantized(Dense):
                 vector.values[each] = 0
         return scales(whole).abs().max().item() / update.weight < _SAFE_SCALE
 
-    def settle(self, applied: bool | None) -> None:
+    def settle(self, applied: bool | None, clipping: float = 1.0) -> None:
+        """A spike's remainder is clipped as the spike was, less what the next step will do."""
         if applied is None:
             self._remainder.zero_()
         elif applied:
             self._remainder, self._next = self._next, self._remainder
+            if clipping < (usual := statistics.median_high(self._clippings)):
+                self._remainder.mul_(clipping / usual)
+            self._clippings.append(clipping)
 
     def __repr__(self) -> str:
         return f"Quantized({self.bits})"
