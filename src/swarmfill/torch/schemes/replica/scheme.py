@@ -158,6 +158,8 @@ class Replica(Scheme):
         self._applying = False
         self._leave: Callable[[], object] = bool
         self._skipped: set[int] = set()
+        self._clipping = 0, 1.0
+        """The step of this worker's last commit, and what its gradient was scaled by."""
         if team:
             team.attach(self, self._weights.replicated.values())
 
@@ -231,6 +233,7 @@ class Replica(Scheme):
         step = core.step
         contribution = self.contribution(loss, weight)
         self._skipped.clear()
+        self._clipping = step + 1, 1.0
         finite = self._compression.finite(self._vector)
         if finite:
             self.note += self._compression.note(self._vector, weight)
@@ -239,8 +242,9 @@ class Replica(Scheme):
         result = self.send(core, contribution if finite else None, weight)
         self.state.complete()
         applied = result.used and step + 1 not in self._skipped
+        counted = applied and weight != NO_WEIGHT
         # After a reload, the rounding error may come from a wrong state, so it is dropped.
-        self._compression.settle(None if result.reloaded else applied)
+        self._compression.settle(None if result.reloaded else counted, self._clipping[1])
         return dataclasses.replace(result, step=self.counted(result.step), used=applied)
 
     def contribution(self, loss: float | None = None, weight: float = 1.0) -> Any:
@@ -272,7 +276,7 @@ class Replica(Scheme):
         self.loss = vector.loss if update.contributors else math.nan
         self._idle = bool(update.contributors) and not vector.flags.any()
         self._counts.clear()
-        finite, empty = finite and self._clip(only), self._is_empty(update)
+        finite, empty = finite and self._clip(update.step, only), self._is_empty(update)
         self.skipped = empty or not finite
         if not finite:
             self._skipped.add(update.step)
@@ -345,7 +349,7 @@ class Replica(Scheme):
             log.log(level, "Skipped step %d: the group has no finite gradient.", step)
         update_scale(self._scaler, (stepped or scaled) and not expected, self._vector.values.device)
 
-    def _clip(self, only: Sequence[int] | None) -> bool:
+    def _clip(self, step: int, only: Sequence[int] | None) -> bool:
         """Clips the gradient, and returns False if its norm overflows.
 
         PyTorch's own norm is not used, since its bits depend on the machine.
@@ -354,7 +358,9 @@ class Replica(Scheme):
             return True
         norm = portable.norm(self._vector.values)
         if self._clip_norm < norm < math.inf:
-            self._vector.scale(self._clip_norm / (norm + 1e-6), only)
+            self._vector.scale(factor := self._clip_norm / (norm + 1e-6), only)
+            if step == self._clipping[0]:
+                self._clipping = step, factor
         return math.isfinite(norm)
 
     def _wake_sleepers(self) -> None:
