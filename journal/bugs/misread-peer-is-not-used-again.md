@@ -8,4 +8,4 @@ Subject: Views. Rank 4. Open.
 
 **Tried.** Forgetting the rate of a peer that has been passed over for 1 s, then 2, and so on. In eleven simulated joins beside a standby, none gained and five lost, by up to 4 s. It was not kept.
 
-**Test.** `tests/known/test_stories.py::test_a_peer_that_once_measured_as_very_slow_is_used_again`
+**Test.** `tests/known/test_stories.py::test_a_peer_that_once_measured_as_very_slow_is_used_again`, and on real sockets `tests/known/test_peer_joiners.py`, which fails only now and then.
