@@ -47,5 +47,6 @@ A checkpoint is of one step, and the storage may take minutes over it, or stall.
 | Copy the whole state first | A boot disk may be slower than the bucket. |
 | **Once an update waits, copy the unread rest from its end, until the copy meets the save** | The holder waits only for the faster of the two. It copies to spare memory, and else to a file with no name. |
 
-Each copied piece is hashed, and the seals are checked before the state is let go. With no room anywhere the holder queues as before, and gives up its vote
-at the cap. A trainer, and any last save, copies nothing, since that would take the disk's time from a save that races a notice.
+Each copied piece is hashed, and the seals are checked before the state is let go. With no room anywhere the holder queues as before, and gives the save up
+at three quarters of the cap. At first it finished the save and gave up its vote. In a load with 550 MB both such holders then never came back, since a repair needs the same room.
+A trainer, and any last save, copies nothing, since that would take the disk's time from a save that races a notice.

@@ -16,6 +16,7 @@ passes the cap, and is given every update up to the record that takes the vote.
 
 **Cost.** During a save, a holder may take up to one more copy of the state, in memory that is to spare or else under
 `TMPDIR`. Its queue may reach twice the cap while its resignation is being decided.
+With no room for that copy, storage that is too slow for the queue gets no checkpoint from a holder, which logs why.
 
 **Test.** `tests/outer/test_holder_storage.py::test_a_holder_keeps_up_while_its_bucket_takes_no_data`,
 `tests/worker/test_reading.py`,

@@ -88,13 +88,19 @@ def no_locks(monkeypatch):
     monkeypatch.setattr(fcntl, "flock", unsupported)
 
 
-def test_with_no_locks_writers_still_take_turns(site, monkeypatch, no_locks):
-    with monkeypatch.context() as patch, writers.turn(site.path):
-        patch.setattr(writers, "TURN_S", 0.1)
-        with writers.turn(site.path) as ours:
-            assert not ours
-    with writers.turn(site.path) as ours:
-        assert ours
+@pytest.mark.parametrize("kind", ["", ".renaming"])
+def test_with_no_locks_writers_still_take_turns(site, monkeypatch, no_locks, kind):
+    def wait_for_the_other(_):
+        seen.append(swarmfill.restore(noise(1), site.path))
+        other.close()
+
+    site.save(1)
+    seen, clock = [], SimpleNamespace(monotonic=float, time=time.time, sleep=wait_for_the_other)
+    with contextlib.ExitStack() as other:
+        other.enter_context(writers.turn(site.path, kind))
+        monkeypatch.setattr(writers, "time", clock)
+        assert site.save(2) == site.path
+    assert seen == [1]
 
 
 def test_with_no_locks_a_dead_writers_turn_costs_one_wait(site, monkeypatch, no_locks):

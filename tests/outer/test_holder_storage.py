@@ -8,9 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import swarmfill
+from swarmfill.checkpoint import captures
 from swarmfill.checkpoint.bucket import upload
 from swarmfill.cli import hold
 from swarmfill.outer.holder import Holder
+from swarmfill.worker.saving import backup
+from swarmfill.worker.sidecar import launcher
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
@@ -24,8 +27,13 @@ def run(tmp_path):
         yield Run(tmp_path, stack)
 
 
-def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypatch):
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypatch, has_room):
+    if not has_room:
+        monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 62)
+        monkeypatch.setattr(launcher, "_NEARLY", 0.001)  # Of 256 MiB, which would take minutes.
     monkeypatch.setattr(upload, "REQUESTS", 2)  # The state is then larger than a writer's buffers.
+    monkeypatch.setattr(captures, "_BUFFER_BYTES", 1 << 16)
     founder, stalled, back = run.trainer("w0"), threading.Event(), threading.Event()
 
     def stall(method, path):
@@ -43,7 +51,10 @@ def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypat
             eventually(lambda: holder.step > step + 4)
         finally:
             back.set()
-        assert swarmfill.restore(build(Model()).state, saved.result()) <= step
+        if has_room:
+            assert swarmfill.restore(build(Model()).state, saved.result()) <= step
+        else:
+            assert "too slow" in str(saved.exception())
 
 
 def test_a_holder_that_is_stopped_first_applies_all_that_it_has_received(run, monkeypatch):

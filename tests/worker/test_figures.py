@@ -1,5 +1,6 @@
 """What a worker tells operators of its saves, its join and its end."""
 
+import swarmfill
 from swarmfill.ops import wire
 from tests.cli.site import eventually
 from tests.ops.runs import run as run
@@ -14,3 +15,11 @@ def test_a_save_is_reported_though_no_step_follows_and_a_founder_reports_no_join
         founder.save(run.file)
         eventually(lambda: status(run, founder).trainer.get("saved_at_s"))
         assert "join_s" not in status(run, founder).trainer
+
+
+def test_a_worker_that_is_interrupted_has_left_in_order(run):
+    with run.found("a") as founder:
+        with swarmfill.join({}, id, run.config("b", founder)) as visitor:
+            visitor.interrupt()
+        eventually(lambda: status(run, founder).group.departures)
+        assert [each.reason for each in status(run, founder).group.departures] == ["left"]

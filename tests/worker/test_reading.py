@@ -93,6 +93,14 @@ def test_with_no_room_the_update_waits_and_the_checkpoint_is_made(
     applied.result(60)
 
 
+def test_with_no_room_the_save_is_given_up_before_an_update_would_be_missed(stalled, monkeypatch):
+    monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 62)
+    stalled.saver.is_pressed = lambda: True
+    stalled.apply().result(60)
+    with pytest.raises(swarmfill.SwarmfillError, match="too slow"):
+        stalled.assert_saves_the_earlier_step()
+
+
 def test_damage_that_the_state_had_when_it_was_copied_fails_the_save(stalled):
     stalled.damage = swarmfill.SwarmfillError("a bit has flipped")
     stalled.apply().result(60)

@@ -97,7 +97,7 @@ class _Peer:
 
     def interrupt(self) -> None:
         """Leaves the group, and makes a waiting call raise `WorkerClosed`. Safe from any thread."""
-        self._engine.sidecar.interrupt()
+        self._engine.interrupt()
 
     def _tell_trainers(self, trainers: pipe.Trainers) -> None:
         """Reports the trainers' progress for `status`.
@@ -281,6 +281,7 @@ class Worker(_Peer):
     def _trains_on(self) -> None:
         """Notes that the program still trains after its save, and so has outlived the notice."""
         notice = self._engine.notice
+        notice.listen()
         notice.survived = notice.answered
         self._engine.rescue.note_training()
 

@@ -180,6 +180,7 @@ class Engine:
                 self._require_sound,
                 self.descent_of,
             )
+            self._saver.is_pressed = self.sidecar.is_backlog_nearly_full
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
             self.sidecar.on_fingerprints = self._differences.hear

@@ -26,10 +26,14 @@ from swarmfill.worker.saving import backup
 
 log = logging.getLogger(__name__)
 
-_LOOK_FOR_ROOM_S = 1.0
+_LOOK_FOR_ROOM_S = 0.25
 _NO_ROOM = (
     "This worker applies no update until its checkpoint is written, since it has no room for a "
     "copy of the rest. Give it more memory, or point TMPDIR at a disk with room."
+)
+_GIVEN_UP = (
+    "The storage is too slow for this worker to both save and keep up with the run. No earlier "
+    "checkpoint was lost. Give it more memory, or point TMPDIR at a disk with room."
 )
 
 
@@ -78,7 +82,7 @@ class Reading:
         self._unread = deque(captures.cut(places, state_bytes))
         self._aside = deque[_Piece]()
         self._file: BufferedRandom | None = None
-        self._damage: SwarmfillError | None = None
+        self._failure: SwarmfillError | None = None
         self._closed = self._is_releasing = self._has_warned = self._disk_failed = False
         self.thread = threading.current_thread()
         self.needs_state = True
@@ -87,6 +91,8 @@ class Reading:
         buffer = memoryview(bytearray(captures.piece_bytes(self._state_bytes)))
         while True:
             with self._changed:
+                if self._failure:
+                    raise self._failure
                 if not (self._unread or self._aside):
                     return
                 piece = (
@@ -102,19 +108,27 @@ class Reading:
         """Raises if the state was damaged when its last piece had been read."""
         with self._changed:
             self._let_go()
-        if self._damage:
-            raise self._damage
+        if self._failure:
+            raise self._failure
 
-    def release(self) -> None:
-        """Returns once the state may change. It is called by another thread, without the lock."""
+    def release(self, is_pressed: Callable[[], bool]) -> None:
+        """Returns once the state may change. It is called by another thread, without the lock.
+
+        A holder with no room for a copy could not repair itself either. So it gives the save up
+        before it would miss an update.
+        """
         with self._changed:
             self._changed.wait_for(lambda: not self._is_releasing)
             self._is_releasing = True
         try:
             while self._unread:
-                if not (self._sets_aside and self._set_aside()):
-                    with self._changed:
-                        self._changed.wait_for(lambda: not self._unread, _LOOK_FOR_ROOM_S)
+                if self._sets_aside and self._set_aside():
+                    continue
+                with self._changed:
+                    if self._sets_aside and self._unread and is_pressed():
+                        self._failure = StorageFailed(_GIVEN_UP)
+                        self.close()
+                    self._changed.wait_for(lambda: not self._unread, _LOOK_FOR_ROOM_S)
             with self._changed:
                 self._let_go()
         finally:
@@ -134,7 +148,7 @@ class Reading:
             try:
                 self._check()
             except SwarmfillError as damage:
-                self._damage = damage
+                self._failure = damage
             self.needs_state = False
 
     def _tidy(self) -> None:

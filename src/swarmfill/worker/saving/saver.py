@@ -52,6 +52,8 @@ class Saver:
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
+        self.is_pressed: Callable[[], bool] = bool
+        """Whether this worker is about to miss updates, for not applying those that it has."""
         self._readings: list[Reading] = []
         self._stored: dict[Location, tuple[bytes, int]] = {}
         """The run and the step of the latest save, for each place that it went to."""
@@ -80,7 +82,7 @@ class Saver:
                 if not busy:
                     self._whole, self._changer = None, me
                     return
-            busy[0].release()
+            busy[0].release(self.is_pressed)
 
     @property
     def ready(self) -> bool:

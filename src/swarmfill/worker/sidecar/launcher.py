@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 import os
 import queue
 import resource
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
@@ -36,6 +38,7 @@ from swarmfill.worker.sidecar.port import reserve
 _NEWS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToTrainer)
 _FAREWELL_S = 0.2
 _EXIT_S = 10.0
+_NEARLY = 0.75
 _HOLD_S = 20.0
 """The longest that a pull is held back. It then runs briefly, to notice if its donors have died."""
 _leaving: dict[int, threading.Thread] = {}
@@ -58,6 +61,8 @@ class Launcher:
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self._follows = 0
+        self._unapplied, self._cap_bytes = deque[tuple[int, int]](), math.inf
+        """The step and the size of each update that waits."""
         self._lingered_at = 0.0
         self._parted = threading.Event()
         """Set when the sidecar has ended, or stays on only to hand over the last step."""
@@ -91,6 +96,9 @@ class Launcher:
     def failed(self) -> bool:
         return bool(self._failures)
 
+    def is_backlog_nearly_full(self) -> bool:
+        return sum(size for _, size in tuple(self._unapplied)) > _NEARLY * self._cap_bytes
+
     def require_alive(self) -> None:
         if self._failures:
             raise self._failures[0]
@@ -115,7 +123,11 @@ class Launcher:
             if isinstance(message, events.Follow):
                 with self._steering:
                     self._follows, self._behind = self._follows + 1, None
+                    self._unapplied, self._cap_bytes = deque(), message.backlog_bytes
                     self._uncrowded.set()
+            elif isinstance(message, events.Applied):
+                while self._unapplied and self._unapplied[0][0] <= message.step:
+                    self._unapplied.popleft()
             for head, payload in pipe.split(message, self._lender):
                 self._commands.sendall(frames.pack(head, len(payload)), socket.MSG_NOSIGNAL)
                 self._commands.sendall(payload, socket.MSG_NOSIGNAL)
@@ -292,6 +304,8 @@ class Launcher:
                     case pipe.Logged(logger=logger, level=level, text=text):
                         logging.getLogger(logger).log(level, "%s", text)
                     case _:
+                        if isinstance(news, events.Stepped) and follows == self._follows:
+                            self._unapplied.append((news.step, len(news.payload)))
                         self._steer_pull(news, follows)
                         self._news.put((follows, news))
                 del news  # An update must not outlive its step here.
