@@ -17,6 +17,8 @@ record that handed the votes over came after it.
   first. Accepting late and opening a ballot are both plain Paxos, so agreement does not depend on either rule.
 - A record with no update overtakes a payload on a connection of its own, as [votes do](vote-waits-behind-a-gradient.md).
 - A sum in stripes was proposed once two members held the total. It now takes two thirds of them.
+- Such a sum was also closed without any number of slow members, one after another. With updates of 6 MB and a notice after 8 s, both
+  heirs were nine steps behind. It now goes without a third at most, as the manual says, and the votes go to an heir that is level.
 
 On real processes, the case above lost step 16 and stopped at 22d16f27. It now loses nothing, and the heirs go on.
 
@@ -25,7 +27,8 @@ stopped in 12 either way, and it did nothing for heirs without a vote. Never pro
 5.7 s, where it costs under 3. Letting only the leader say that an update has spread cost a second crossing.
 
 **Cost.** A step by tree crosses between regions four times instead of three, and an admission that meets it waits that much longer. A sum
-in stripes loses the crossing that its [early proposal](../early-plans.md) saved. A withdrawn update is sent again. Links that heal one
+in stripes loses the crossing that its [early proposal](../early-plans.md) saved. A withdrawn update is sent again. If over a
+third of the links are slow, they set the pace in stripes too. Links that heal one
 after another now get 4 s instead of 2.5, since a dial that has just failed is repeated only after 3.9 s.
 
 **What remains** is [a member that the group does not wait for](unawaited-heir-lacks-the-last-steps.md).

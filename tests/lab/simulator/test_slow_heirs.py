@@ -2,7 +2,17 @@
 
 import pytest
 
-from tests.lab.simulator.staging import group, next_step, run_briskly_until, slow_down, take_steps
+from swarmfill.group.leader.sum_coordinator import SumCoordinator
+from tests.lab.simulator import stripes
+from tests.lab.simulator.staging import (
+    contributors,
+    group,
+    next_step,
+    run_briskly_until,
+    slow_down,
+    take_steps,
+    view,
+)
 
 NOTICE_S = 10
 
@@ -63,3 +73,15 @@ def test_dead_voters_are_replaced_while_an_update_spreads(silent):
     world.kill("w0", silent)
     slow_down(world, ["w3", "w4"], 25.0)
     take_steps(world, 3)
+
+
+def test_a_sum_in_stripes_is_closed_without_at_most_a_third_of_the_members(monkeypatch):
+    world = group("aaaaa", striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
+    take_steps(world, 12)
+    stripes.slow_down(world, "w3", 0.5)
+    world.run_until(lambda: view(world).resting == ["w3"], "it does not rest")
+    stripes.slow_down(world, "w4", 1.0)
+    monkeypatch.setattr(SumCoordinator, "_clogging", lambda *_: "w4")
+    step = view(world).step
+    take_steps(world, 4)
+    assert all("w4" in contributors(world, step + later) for later in (1, 2, 3))

@@ -658,7 +658,8 @@ class Leader:
         if not view.started:  # The founders are all equally new, and spread over the regions.
             untried = {name for name in untried if members[name].stable}
         shrinking = current != view.voters
-        overdue = self.roll.overdue() if shrinking else ()
+        behind = (name for name in too_slow if name in roles.staying and context.lagging(name))
+        overdue = {*self.roll.overdue(), *behind} if shrinking else ()
         hung = self._requesting(RequestKind.RESIGN)
         labs = {n: context.peer(n).gossip.lab or n for n in undialable if hung and n != me}
         chosen = voters.choose(

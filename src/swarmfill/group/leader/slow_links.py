@@ -73,6 +73,15 @@ class SlowLinks:
         self._full_until = {name: until for name, until in self._full_until.items() if until > now}
         return self._full_until.keys()
 
+    def may_go_without(self, names: Collection[str]) -> bool:
+        """Whether two thirds of the members would still get each update as it is decided.
+
+        Fewer could all leave, and be killed before the rest have the steps that they confirmed.
+        """
+        context, view = self._context, self._context.view
+        named = (n for n in view.slow_links if n in view.ranked and n != context.me.name)
+        return len({*names, *view.resting, *filter(context.lagging, named)}) <= self.most_resting()
+
     def too_slow_for(self, round: Round, size_bytes: int) -> list[str]:
         """The members whose links cannot carry the running sum within its period.
 
@@ -149,7 +158,7 @@ class SlowLinks:
         for name in sorted(rests_s, key=lambda each: -rests_s[each]):
             if name in view.ranked and name not in view.resting:
                 must_count = timings.get(context.topology.rank[name], Timing()).must_count
-                has_room = sum(links.values()) < self.most_resting()
+                has_room = self.may_go_without([name, *cut, *filter(links.get, links)])
                 links[name] = has_room and self._may_rest(name) and not must_count
                 self._quick_sums[name] = 0
                 if links[name]:

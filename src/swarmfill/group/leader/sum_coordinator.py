@@ -331,6 +331,8 @@ class SumCoordinator:
         culprits = [n for n in self._slow_links.too_slow_for(round, plan.length) if n not in late]
         if not culprits and (clogging := self._clogging(round, plan)):
             culprits = [clogging]
+        while culprits and not self._slow_links.may_go_without([*late, *culprits]):
+            culprits.pop()
         if not culprits:
             return 0
         self._late = dict.fromkeys((*late, *culprits), round.number)
