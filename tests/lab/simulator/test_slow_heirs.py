@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill.group.leader.sum_coordinator import SumCoordinator
+from swarmfill.lab.simulator.sidecar import Sidecar
 from tests.lab.simulator import stripes
 from tests.lab.simulator.staging import (
     contributors,
@@ -76,6 +77,11 @@ def test_dead_voters_are_replaced_while_an_update_spreads(silent):
 
 
 def test_a_sum_in_stripes_is_closed_without_at_most_a_third_of_the_members(monkeypatch):
+    def trickling(sidecar, exchange, headway, report=Sidecar.on_headway):
+        """Real streams count each byte, where simulated ones count whole stripes."""
+        report(sidecar, exchange, headway._replace(moved_bytes=int(sidecar.now * 1e3)))
+
+    monkeypatch.setattr(Sidecar, "on_headway", trickling)
     world = group("aaaaa", striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
     take_steps(world, 12)
     stripes.slow_down(world, "w3", 0.5)
