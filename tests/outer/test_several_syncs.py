@@ -27,7 +27,7 @@ def offer(moves, weight):
     return rows, Entry(weight, claim=Claim(Offered(size, 5), True, Offered(size, 5)))
 
 
-def step(offers, due=None):
+def step(offers, due=None, number=0):
     """`offers` has each worker's, in the order of the syncs, and None where it has none."""
     terms, notes = {}, {}
     for name, own in offers.items():
@@ -37,7 +37,7 @@ def step(offers, due=None):
         terms |= {name: (packed, weight)} if weight else {}
     total = np.zeros(len(own) * 3 * 34, np.uint8)
     if terms:
-        _native.add_up(total, list(terms.values()), 4, 0)
+        _native.add_up(total, list(terms.values()), 4, number)
     others = tuple(name for name in offers if name not in terms)
     return swarmfill.Update(
         *(1, tuple(terms), sum(weight for _, weight in terms.values()), total.tobytes()),
@@ -49,7 +49,7 @@ def step(offers, due=None):
     )
 
 
-def both_ways(seed, precision, weights):
+def both_ways(seed, precision, weights, number=0):
     draw = np.random.default_rng(seed)
     together, apart = (OuterState(LENGTHS, precision, 4) for _ in range(2))
     for count in draw.integers(1, len(LENGTHS) + 1, 12):
@@ -63,11 +63,12 @@ def both_ways(seed, precision, weights):
             ]
             for name in "abc"
         }
-        update = step(offers)
+        update = step(offers, number=number)
         assert together.touches(update) == [f"synced.{part}" for part in parts]
         syncs = together.apply(update).syncs
         for at, sync in zip(range(count), syncs, strict=True):
-            (single,) = apart.apply(step({n: own[at : at + 1] for n, own in offers.items()})).syncs
+            alone = {name: own[at : at + 1] for name, own in offers.items()}
+            (single,) = apart.apply(step(alone, number=number)).syncs
             assert sync == single and {*sync.counted} == {n for n in offers if offers[n][at]}
     assert together.state_dict() == apart.state_dict()
     return np.hstack(together.arrays), np.hstack(apart.arrays)
@@ -82,7 +83,10 @@ def test_it_gives_the_same_bits_if_the_weights_divide_exactly(seed):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_with_any_weights_it_differs_by_far_less_than_the_sums_rounding(seed):
-    both_ways(seed, "float32", weights := [0.3, 7, 11, 100])
+    """The two ways round their sums by other draws, so each is the mean over many steps."""
+    weights = [0.3, 7, 11, 100]
+    together, apart = np.mean([both_ways(seed, "float32", weights, n) for n in range(300)], 0)
+    assert np.median(np.abs(together - apart)) < 0.01 * np.median(np.abs(apart))
     draw = np.random.default_rng(seed)
     offers = [(offer(draw.normal(size=LENGTHS[0]), weight)[0], weight) for weight in weights]
     packed, largest = Packer().pack(offers)
