@@ -18,7 +18,7 @@ To play the old settings and compare them with the saved rates would check all o
 A `MultiplicativeLR` is played on trial before anything is loaded. A rate that differs from the saved one means a new function, or a rate that the program set by hand.
 The first factor is recorded to tell those apart, and where it is equal, `prefer` decides.
 
-A `LambdaLR` is evaluated at the saved step. The first version did so for every function, and took one that reads what `after_step` changes for a new one, which broke an unchanged program's bits.
+A `LambdaLR` is evaluated at the saved step. The first version did so for every function, and so would take one that reads what `after_step` changes for a new one, and break an unchanged program's bits.
 Now only a function that refers to nothing but plain values is called. Any other takes over one step late.
 
 ## A plateau
@@ -35,4 +35,6 @@ The tool has loaded the scheduler before the group sees it, so the program's own
 | Move every `LambdaLR` | One that has loaded the old length trained 120 of 120 steps at a rate of 0. |
 | Move it only if it has loaded nothing of its own | A subclass may save a label and keep its length in a function. A plain function may have a fixed length. |
 | Compare the rate at the saved step | Two lengths agree during a warm-up or a flat phase. Together with the last option, it serves for checkpoints up to 22d16f27. |
-| **Save 31 points of the curve, and compute them again** | A function may change for another reason while the length is loaded. If the moved schedule would then run out early, the resume is refused. |
+| **Save 36 points of the curve, and compute them again** | A function may change for another reason while the length is loaded. If the moved schedule would then run out early, the resume is refused. |
+
+The first version had only evenly spaced points, and so [missed a short cooldown](bugs/short-cooldown-is-lost-at-a-resume.md).

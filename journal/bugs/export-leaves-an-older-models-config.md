@@ -10,6 +10,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** A `model_type` with `architectures` marks one too.
 
-**Cost.** A file with a `model_type` and neither of the two is still taken for the program's own, and stays.
+**Cost.** A file with a `model_type` and neither of the two may be the program's own, so an adapter's export to that folder is refused.
 
 **Test.** `tests/torch/test_export.py::test_a_models_config_with_no_version_does_not_stay_beside_an_adapter`

@@ -17,7 +17,7 @@ joiner replays steps without it.
 average, and would change a state that joiners may be reading. It was not built.
 
 **Cost.** Nobody can join a run of size 1 whose subclass has its own hook, even one that only logs. The joiner is refused before it starts; at 028297a it ended with another
-average. A checkpoint that is written as a stopped epoch ends lacks that epoch in its average.
+average.
 
 **Test.** In `tests/torch/integrations/test_alone.py`: `test_a_lone_workers_hook_may_leave_out_an_update_of_its_average`,
 `test_an_average_over_epochs_has_the_one_that_max_steps_cuts_short` and `test_an_average_over_epochs_has_the_one_that_a_request_to_stop_cuts_short`. Also

@@ -8,7 +8,7 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** An object was left alone if any of its state changed during a commit.
 
-**Fix.** Only the entries that changed are. A state that is no dictionary is named in a warning.
+**Fix.** Only the entries that changed are, [at any depth](nested-clock-hides-a-state.md).
 
 **Cost.** None.
 

@@ -190,6 +190,16 @@ def test_an_adapter_loads_as_the_trained_model(trained, tmp_path, injected, opti
     assert_same(load_file(tmp_path / "out/model.safetensors"), model.state_dict())
 
 
+def test_an_adapter_is_not_put_beside_a_config_that_may_be_a_models(trained, tmp_path):
+    peft = pytest.importorskip("peft")
+    model = peft.get_peft_model(llama(), peft.LoraConfig(r=2, target_modules="all-linear"))
+    (folder := tmp_path / "out").mkdir()
+    (folder / "config.json").write_text('{"model_type": "llama"}')
+    result = export(of_tokens(trained, model), folder, "--force")
+    assert result.exit_code != 0 and "model_type" in result.output
+    assert os.listdir(folder) == ["config.json"]
+
+
 def test_a_module_that_holds_a_model_does_not_pose_as_it(trained, tmp_path):
     model = Holder()
     assert export(of_tokens(trained, model), tmp_path / "out").exit_code == 0

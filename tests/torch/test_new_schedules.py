@@ -131,6 +131,18 @@ def test_a_checkpoint_with_no_curve_resumes_with_another_size(kind):
     assert second.rates(48)[::3] == pytest.approx(first.rates(16))
 
 
+def test_a_short_cooldown_is_kept_by_a_resume_with_more_steps(monkeypatch):
+    def cooled(optimizer, rate, length):
+        return stock.LambdaLR(optimizer, lambda step: float(step < length))
+
+    monkeypatch.setitem(SCHEDULERS, "cooled", cooled)
+    first = Flat(planned, kind="cooled", size=3).train(8)
+    second = Flat(planned, kind="cooled", size=1, loaded=first)
+    second.step = first.step
+    second.training.resume_paces(first.state.notes["paces"], first.training.save_curves())
+    assert (second.rates(48), second["lr"]) == ([0.01] * 48, 0)
+
+
 def test_a_function_that_reads_what_after_step_changes_is_not_taken_for_a_new_one():
     def steered(model):
         box, optimizer = Box(), torch.optim.SGD(model.parameters())

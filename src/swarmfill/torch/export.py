@@ -56,7 +56,7 @@ def export(
         written = [*binaries, *(texts or ())]
         # `from_pretrained` would take another model's files for this one's.
         others = [ADAPTER, ADAPTER_CONFIGURATION]
-        if texts is not None and _describes_a_model(target):
+        if texts is not None and _describes_a_model(target, must_know=bool(adapter)):
             others.append(CONFIGURATION)
         stale = [name for name in target.sizes(others) if name not in written]
         for name in (*target.sizes(written), *stale):
@@ -155,14 +155,21 @@ def model_of(
     return Model(weights, texts, note.get("adapter", {}))
 
 
-def _describes_a_model(folder: destinations.Destination) -> bool:
+def _describes_a_model(folder: destinations.Destination, must_know: bool) -> bool:
     """A program may keep its own settings under the same name."""
     try:
         settings = json.loads(folder.read(CONFIGURATION))
     except (OSError, ValueError):
         return False
     keys = settings.keys() if isinstance(settings, dict) else set()
-    return "model_type" in keys and bool(keys & {"architectures", "transformers_version"})
+    is_sure = bool(keys & {"architectures", "transformers_version"})
+    if must_know and "model_type" in keys and not is_sure:
+        raise ConfigError(
+            f"{folder.place(CONFIGURATION)} names a model_type, so from_pretrained would take it "
+            "for this adapter's model, but it may be your own file. Nothing was written. Move it "
+            "away, or name another folder."
+        )
+    return "model_type" in keys and is_sure
 
 
 def _view(spec: Tensor, content: memoryview) -> torch.Tensor:

@@ -28,7 +28,8 @@ Curve = tuple[int, list[float | None]]
 
 def curve_of(scheduler: LRScheduler, length: int) -> Curve:
     """PyTorch's own phases are left out where their state dicts say everything."""
-    points = sorted({length * at // _POINTS for at in range(_POINTS)} - {0})
+    points = [1, 2, max(length - 1, 0), length, 2 * length]  # A warm-up or a cooldown may be short.
+    points += sorted({length * at // _POINTS for at in range(_POINTS)} - {0})
     phases = [
         each
         for each in stepping.phases(scheduler)
@@ -54,7 +55,8 @@ def can_move(scheduler: LRScheduler, saved: Curve | None, length: int) -> bool:
 
 def _runs_out(curve: Curve) -> bool:
     """Whether the rate has come down to zero well before the planned end."""
-    return len(last := curve[1][-2:]) == 2 and all(each is not None and each <= 0 for each in last)
+    last = curve[1][-2:] if curve[0] > 2 else []
+    return bool(last) and all(each is not None and each <= 0 for each in last)
 
 
 def _seems_new(phase: LRScheduler) -> bool:
