@@ -1,5 +1,7 @@
 """Seeds that once broke a promise, and now pass."""
 
+import pytest
+
 from swarmfill.lab.simulator.story import play
 
 
@@ -9,3 +11,9 @@ def test_a_join_among_several_is_quick_although_steps_are_slow():
 
 def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
     play(772001772)
+
+
+@pytest.mark.parametrize("seed", [1400005225, 1500002034, 1500003280, 1500006803, 1500008750])
+def test_a_seed_that_was_once_an_expected_failure_keeps_every_promise(seed):
+    """Their stories drift, so each cause has a staged test too."""
+    play(seed)
