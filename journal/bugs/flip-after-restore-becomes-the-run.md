@@ -10,6 +10,8 @@ Subject: States. Rank 2. Fixed.
 
 **Fix.** `restore` records a hash and row and column parities of every 4 MiB of each float array, and `found` hashes again. Where a slice has changed, the parities name the only bit that could explain that. If undoing it gives the old hash, `found` raises `NotReproducible` with the array and the byte, and a restart restores the file again.
 
+At first every such bit was refused, and an independent test, by a model, found that a program which set one value from 1 to 0.5 could never found its run. A bit that an ordinary edit can change is now only named in a warning: the sign, the first 12 of the mantissa, a factor of up to 256, or the exponent of a power of two. Such a flip is still trained on, as the one of the original test is. The flips that ruin a trained value are refused. The record also applied to any state of the process, and now only to the one that was restored.
+
 | option | what is wrong with it |
 | --- | --- |
 | Refuse any change | Programs set a rate or a new head after a restore. |

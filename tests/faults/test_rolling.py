@@ -17,12 +17,15 @@ MEMBERS = {"w0", "w1", "w2", "w3", "w4"}
 NO_LAST_CHECK = """
 from types import SimpleNamespace
 from swarmfill.transfer.fetch.check import Check
+from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.worker.life.auditing import Auditing
 
-assert Check.judge and Auditing.take_audit_result
+assert Check.judge and Auditing.take_audit_result and Rolling._independent
 Check.judge = lambda self, ours: SimpleNamespace(wrong=set())
 # An audit that happens to fall within the admission would catch the wrong state as well.
 Auditing.take_audit_result = lambda self, result: iter(())
+# With no audits no member's copy is ever compared, so the joiner would ask for a second opinion.
+Rolling._independent = lambda self, witnesses: witnesses
 """
 
 

@@ -1,5 +1,6 @@
 """A bit that flips between a restore and a founding is told from the program's changes."""
 
+import copy
 import random
 
 import numpy as np
@@ -14,26 +15,37 @@ from swarmfill.state.tree import Tree
 def state():
     values = np.random.default_rng(0).random(1_100_003, np.float32)
     state = {"w": values, "t": np.ones((99, 3)).T, "rate": np.ones(1), "mask": np.zeros(999, bool)}
-    parity.note_restored(Tree(state).capture())
-    yield state
-    parity.note_restored(Tree({}).capture())
+    parity.note_restored(Tree(state))
+    return state
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_one_flipped_bit_is_named(state, seed):
-    draw, memory = random.Random(seed), state["w"].view(np.uint8)
-    byte = [0, len(memory) - 1][seed] if seed < 2 else draw.randrange(len(memory))
-    memory[byte] ^= 1 << draw.randrange(8)
-    with pytest.raises(NotReproducible, match=f"'w', in byte {byte:,},"):
-        parity.require_unflipped(Tree(state).capture())
+    draw, memory = random.Random(seed), state["w"].view(np.uint32)
+    at = [0, len(memory) - 1][seed] if seed < 2 else draw.randrange(len(memory))
+    memory[at] ^= 1 << (bit := draw.choice([0, 7, 10, 27, 28, 29, 30]))
+    with pytest.raises(NotReproducible, match=f"'w', in byte {4 * at + bit // 8:,},"):
+        parity.require_unflipped(Tree(state))
+
+
+@pytest.mark.parametrize("value", [0.5, 0.25, -1, 1.5, np.inf])
+def test_an_ordinary_edit_of_one_bit_is_named_and_not_refused(state, caplog, value):
+    state["t"][1, 7] = value
+    parity.require_unflipped(Tree(state))
+    assert "one bit of 't'" in caplog.text
+
+
+def test_another_state_is_not_compared_with_the_restored_one(state):
+    (other := copy.deepcopy(state))["w"].view(np.uint32)[5] ^= 1 << 30
+    parity.require_unflipped(Tree(other))
 
 
 def test_a_programs_changes_pass_and_hide_no_flip_elsewhere(state):
     state["t"] *= 0.5  # The same bit of an odd number of values.
     state["rate"] *= 0.5
     state["mask"][7], state["w"][:10], state["new"] = True, 0, np.ones(999)
-    state["w"].view(np.uint8)[-9] ^= 4
+    state["w"].view(np.uint8)[-9] ^= 64
     with pytest.raises(NotReproducible, match="'w'"):
-        parity.require_unflipped(Tree(state).capture())
-    state["w"].view(np.uint8)[-9] ^= 4
-    parity.require_unflipped(Tree(state).capture())
+        parity.require_unflipped(Tree(state))
+    state["w"].view(np.uint8)[-9] ^= 64
+    parity.require_unflipped(Tree(state))

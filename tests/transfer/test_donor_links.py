@@ -163,7 +163,7 @@ def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig, mon
             and reader._layouts is rotten.server.state_reader._layouts
         ):
             for serial, shard, *_ in message.shards:
-                slot = reader.layout.slot(slots[reader, serial, shard])
+                slot = reader.layout.pool.slot(slots[reader, serial, shard])
                 np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
         send(reader, message)
 

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from swarmfill.errors import ConfigError
 
 _Marks = WeakValueDictionary[int, object]
-_in_use, _were_in_a_run, _mixed = _Marks(), _Marks(), _Marks()
+_in_use, _were_in_a_run, _mixed, _restored = _Marks(), _Marks(), _Marks(), _Marks()
 
 
 def note_opened(state: object) -> None:
@@ -44,6 +44,15 @@ def note_failed_join(state: object) -> None:
 def note_whole(state: object) -> None:
     for each in _owners(state) if _mixed else ():
         _mixed.pop(id(each), None)
+
+
+def note_restored(state: object) -> None:
+    _restored.clear()
+    _mark(_restored, _owners(state))
+
+
+def was_restored_last(state: object) -> bool:
+    return bool(_restored) and any(id(each) in _restored for each in _owners(state))
 
 
 def require_whole(state: object) -> None:

@@ -6,6 +6,7 @@ says nothing. Parities name the one bit that could explain a change, and the has
 
 from __future__ import annotations
 
+import logging
 import threading
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
@@ -16,8 +17,11 @@ from xxhash import xxh3_128
 
 from swarmfill import shortage
 from swarmfill.errors import NotReproducible
-from swarmfill.state.layout import Capture, Tensor
+from swarmfill.state import condition
+from swarmfill.state.layout import Capture, State, Tensor
 from swarmfill.state.store import Range, own_store
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _Bytes = NDArray[np.uint8]
@@ -27,6 +31,14 @@ _Slice = tuple[Tensor, int]
 _SLICE_BYTES, _ROW_BYTES, _THREADS = 4 << 20, 4096, 8
 _LEAST_BYTES = 256
 """A program may well change just one bit of a smaller array, as when it halves a rate."""
+_FLOATS = {"float64": (8, 52), "float32": (4, 23), "bfloat16": (2, 7), "float16": (2, 10)}
+"""Each type's bytes, and the bits of its mantissa."""
+_EDITED_MANTISSA_BITS, _EDITED_EXPONENT_BITS = 12, 4
+
+
+class _Change(NamedTuple):
+    byte: int
+    may_be_meant: bool
 
 
 class _Summary(NamedTuple):
@@ -43,25 +55,41 @@ class _Summary(NamedTuple):
 _restored: dict[_Slice, _Summary] = {}
 
 
-def note_restored(capture: Capture) -> None:
+def note_restored(state: State) -> None:
     _restored.clear()
-    _restored.update(_over_slices(capture, lambda _, data: _summary(data)))
+    _restored.update(_over_slices(state.capture(), lambda _, data: _summary(data)))
+    condition.note_restored(state)
 
 
-def require_unflipped(capture: Capture) -> None:
-    """Raises `NotReproducible` if a slice is as it was last restored but for exactly one bit."""
-    flips = _over_slices(capture, _flipped_byte) if _restored else {}
-    for (tensor, start), byte in flips.items():
-        if byte is not None:
+def require_unflipped(state: State) -> None:
+    """Raises `NotReproducible` if a slice has changed in one bit, as no program would do."""
+    if not (_restored and condition.was_restored_last(state)):
+        return
+    for (tensor, start), change in _over_slices(state.capture(), _one_bit_change).items():
+        if not change:
+            continue
+        what = f"one bit of {tensor.name!r}, in byte {start + change.byte:,}, has changed"
+        if not change.may_be_meant:
             raise NotReproducible(
-                f"Cannot found a run: one bit of {tensor.name!r}, in byte {start + byte:,}, has "
-                "flipped since the checkpoint was restored. Restore it again. If that happens "
-                "often, this machine's memory is faulty."
+                f"Cannot found a run: {what} since the checkpoint was restored. Restore it again. "
+                "If that happens often, this machine's memory is faulty."
             )
+        log.warning("Since the restore, %s. Unless the program did that, it has flipped.", what)
     _restored.clear()
 
 
-def _flipped_byte(where: _Slice, data: _Bytes) -> int | None:
+def _may_be_meant(dtype: str, data: _Bytes, byte: int, bit: int) -> bool:
+    """Whether an ordinary edit changes just this bit: a new sign, a halving, or 1 to 1.5 or inf."""
+    if dtype not in _FLOATS:
+        return True
+    size, mantissa = _FLOATS[dtype]
+    first, place = byte - byte % size, byte % size * 8 + bit
+    value = int.from_bytes(data[first : first + size].tobytes(), "little")
+    is_near = -_EDITED_MANTISSA_BITS <= place - mantissa < _EDITED_EXPONENT_BITS
+    return is_near or place == 8 * size - 1 or (place > mantissa and not value % (1 << mantissa))
+
+
+def _one_bit_change(where: _Slice, data: _Bytes) -> _Change | None:
     if not (then := _restored.get(where)) or xxh3_128(data.data).digest() == then.digest:
         return None
     now = _summary(data)
@@ -71,7 +99,9 @@ def _flipped_byte(where: _Slice, data: _Bytes) -> int | None:
     within, bit = divmod((then.word ^ now.word).bit_length() - 1, 8)
     byte, undone = rows[0] * _ROW_BYTES + columns[0] * 8 + within, data.copy()
     undone[byte : byte + 1] ^= 1 << bit
-    return byte if xxh3_128(undone.data).digest() == then.digest else None
+    if xxh3_128(undone.data).digest() != then.digest:
+        return None
+    return _Change(byte, _may_be_meant(where[0].dtype, data, byte, bit))
 
 
 def _differing(ours: bytes, theirs: bytes) -> list[int]:

@@ -156,7 +156,8 @@ def restore(state: State, saved: Saved) -> None:
     except LayoutMismatch as error:
         raise CheckpointMismatch(error.tensor, error.ours, error.theirs) from None
     condition.note_whole(state)
-    parity.note_restored(state.capture())
+    if isinstance(state, State):
+        parity.note_restored(state)
 
 
 def register(owner: Resumable) -> None:

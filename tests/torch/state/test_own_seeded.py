@@ -7,7 +7,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import DiLoCo, Replica
 from swarmfill.transfer import Puller, Server
 from tests.torch.state.boxes import Box
-from tests.torch.support import replicated
+from tests.torch.support import Net, adamw, replicated, send, train
 
 
 def built(number):
@@ -42,3 +42,20 @@ def test_what_a_load_writes_is_not_the_programs_choice(configs):
         engine = standby.core._engine
         with engine._reseeder.waiting(engine._state):
             assert not engine._reseeder.is_chosen
+
+
+def test_a_repair_takes_the_buffers_that_after_step_has_written(tmp_path):
+    def make(seed):
+        model = Net(seed)
+        model.register_buffer("mask", torch.ones(4))
+        model.register_buffer("own", torch.full((4,), seed))
+        return adamw(seed, model, after_step=lambda step: step == 2 and model.mask.data.zero_())
+
+    first, donor, member = map(make, range(3))
+    train([first], range(3))
+    send(first[2].state, donor[2].state)  # It joins after that step.
+    keys = throwaway_run(tmp_path, ["a", "b"])
+    with Server(keys["a"], "127.0.0.1:0") as server, Puller(keys["b"], [server.address]) as puller:
+        server.publish(3, donor[2].state)
+        puller.pull(member[2].state, keeps_seeded=True)
+    assert (member[0].mask.tolist(), member[0].own.tolist()) == ([0] * 4, [2] * 4)

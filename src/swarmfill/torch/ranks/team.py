@@ -227,6 +227,9 @@ class Team:
             news["constant"] = self._constant_buffers()
         if loaded and self.training.state.took_seeded:
             news["seeded"] = self.training.seeded.copy()
+        elif loaded and (stepped := self.training.state.stepped_buffers):
+            buffers = self.training.seeded.copy()["buffers"]
+            news["stepped"] = {name: buffers[name] for name in stepped & buffers.keys()}
         if loaded:
             news["first"] = self.training.state.buffers.state_dict()
         return news
@@ -243,6 +246,7 @@ class Team:
     def _follow(self, news: dict[str, Any], loaded: bool) -> None:
         if loaded and "seeded" not in news:  # A further module's load overwrites its statistics.
             news["seeded"] = self.training.seeded.copy()
+            news["seeded"]["buffers"] |= news.get("stepped", {})
         for optimizer, theirs in zip(self._optimizers, news["groups"], strict=True):
             groups = optimizer.param_groups
             groups[len(theirs) :] = []

@@ -106,6 +106,8 @@ class TorchState:
             "model.",
             *(f"{component.name}." for component in self._components if component.fixed),
         )
+        self.stepped_buffers: set[str] = set()
+        """The seeded buffers that `after_step` has written, which a repair takes from its donor."""
         self._seeded = [Component(name, each) for name, each in (seeded or {}).items()]
         self._settings = {
             **{component.name: component.kind for component in self._components},
@@ -171,7 +173,9 @@ class TorchState:
     def without_seeded(self, theirs: bytes) -> bytes:
         with _well_formed():
             found = tensors.unpack(theirs)
-            return tensors.pack({key: found[key] for key in found if key not in _BY_WORKER})
+            kept = {key: found[key] for key in found if key not in _BY_WORKER}
+            stepped = {name: found["buffers"][name] for name in found.get("stepped", ())}
+            return tensors.pack(kept | {"stepped_values": stepped})
 
     def take_seeded(self, theirs: bytes) -> None:
         with _well_formed():
@@ -325,7 +329,9 @@ class TorchState:
     def _copy_seeded(self) -> dict[str, Any]:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
         statistics = self._copy_statistics()
-        return {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
+        seeded = {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
+        stepped = sorted(self.stepped_buffers & seeded["buffers"].keys())
+        return seeded | {"stepped": stepped} if stepped else seeded
 
     def _copy_statistics(self) -> dict[str, torch.Tensor]:
         return {name: each.detach().clone() for name, each in self.statistics().items()}
@@ -451,6 +457,8 @@ class TorchState:
         self.took_seeded = "buffers" in seeded
         if self.took_seeded:
             self._weights.load_seeded(seeded)
+        self._weights.load_buffers(seeded.get("stepped_values", {}))
+        self.stepped_buffers.update(seeded.get("stepped", ()))
         for name, live in self.statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)

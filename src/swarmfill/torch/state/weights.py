@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -104,14 +105,26 @@ class Weights:
             )
 
     def load_seeded(self, theirs: dict[str, Any]) -> None:
-        for name, buffer in self._live().items():
-            loaded = theirs["buffers"][name]
+        self.load_buffers({name: theirs["buffers"][name] for name in self._buffers})
+        for name, module in self._extra.items():
+            module.set_extra_state(theirs["extra"][name])
+
+    @contextlib.contextmanager
+    def noting_changes(self, names: set[str]) -> Iterator[None]:
+        """Adds to `names` the seeded buffers that change meanwhile."""
+        before = {n: each.detach().clone() for n, each in self._live().items() if n not in names}
+        yield
+        live = self._live()
+        names.update(name for name, old in before.items() if not _is_same(old, live[name]))
+
+    def load_buffers(self, buffers: Mapping[str, torch.Tensor]) -> None:
+        live = self._live()
+        for name, loaded in buffers.items():
+            buffer = live[name]
             if (buffer.shape, buffer.dtype) == (loaded.shape, loaded.dtype):
                 assign(buffer, loaded)
             else:
                 setattr(*self._buffers[name], loaded.to(buffer.device))
-        for name, module in self._extra.items():
-            module.set_extra_state(theirs["extra"][name])
 
     def _parameter_forms(self) -> dict[str, tuple[int, torch.dtype, torch.device]]:
         return {
@@ -166,3 +179,11 @@ def _device_for(model: torch.nn.Module, chosen: torch.device | str | None) -> to
     devices = [*(param.device for param in model.parameters()), torch.get_default_device()]
     real = next((each for each in devices if each.type != "meta"), torch.device("cpu"))
     return real if chosen is None else torch.device(chosen)
+
+
+def _is_same(old: torch.Tensor, new: torch.Tensor) -> bool:
+    """By their bytes, since NaN is not equal to itself."""
+    if (old.shape, old.dtype, old.device) != (new.shape, new.dtype, new.device):
+        return False
+    ours, theirs = (each.detach().contiguous().reshape(-1) for each in (old, new))
+    return not old.numel() or torch.equal(ours.view(torch.uint8), theirs.view(torch.uint8))

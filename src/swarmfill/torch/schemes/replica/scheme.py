@@ -300,7 +300,8 @@ class Replica(Scheme):
         else:
             self._step_schedulers(step := self.counted(update.step))
             if self._after_step:
-                self._after_step(step)
+                with self._weights.noting_changes(self.state.stepped_buffers):
+                    self._after_step(step)
                 self._follow_freezing()
         self._counts.clear()
         self._marks = self._mark()
