@@ -102,11 +102,11 @@ class Pair:
         keys, at = throwaway_run(folder, ["a", "b"]), {name: free_address() for name in "ab"}
         common = {"neighbors": [*at.values()], "handover_folder": folder / "kept"}
         a, b = (swarmfill.Config(credentials=keys[n], listen=at[n], **common) for n in "ab")
-        both = threading.Event()
+        both, has_failed = threading.Event(), threading.Event()
 
         def train(enter, config):
             with pytest.raises(swarmfill.HandedOver), enter(self.state(), id, config) as worker:
-                while True:
+                while not has_failed.is_set():
                     if len(worker.commit(np.ones(1)).contributors) == 2:
                         both.set()
             return worker.step
@@ -115,7 +115,10 @@ class Pair:
             steps = pool.map(train, (swarmfill.found, swarmfill.join), (a, b))
             both.wait()
             words = ["handover", at["a"], f"--credentials={keys['a']}", "--wait=0", "--yes"]
-            founder = CliRunner().invoke(main, words).output.split()[-4]
+            if (result := CliRunner().invoke(main, words)).exit_code:
+                has_failed.set()
+                pytest.fail(f"{result.output} {result.exception!r}")
+            founder = result.output.split()[-4]
             self.step = max(steps)
         ancestry.note_founded()  # As in a new process.
         pair = (dataclasses.replace(each, founder_wait_s=0) for each in (a, b))

@@ -49,7 +49,7 @@ class Job:
         self.machines = {name: Machine(name, dice.choice(skews_s)) for name in self.names}
         self.shares_notes, self.shares_file = dice.random() < 0.5, dice.random() < 0.5
         self.runs, self.savers, self._first_steps, self.violations = {}, {}, {}, []
-        self.told_to_found, self.goes_back = {"a"}, set()
+        self.told_to_found, self.goes_back, self.history = {"a"}, set(), []
         for name in self.names:
             self.file(name).parent.mkdir(exist_ok=True)
 
@@ -87,7 +87,8 @@ class Job:
     def save(self, name):
         run = self.run_of(name)
         with self.machines[name].acting():
-            self._published(name, run).save(self.file(name), stalled=run.has_stopped)
+            path = self._published(name, run).save(self.file(name), stalled=run.has_stopped)
+        self.history.append(path.read_bytes())
         notes.note_saved(self.notes(name))
 
     def train(self, run):
@@ -133,7 +134,7 @@ class Job:
             run.replaces = tuple(self.runs.values())
         elif parent:
             chosen = [each for each in self.runs.values() if each.replaces][-1:]
-            if chosen and (chosen[0].parent, self._first_steps[chosen[0].run]) == (parent, step):
+            if chosen and self._is_first_state(chosen[0], parent, step):
                 run.parent = chosen[0]  # That one was lost before it had saved.
             self._judge(run.parent, step)
         self.goes_back.clear()
@@ -152,6 +153,10 @@ class Job:
     @property
     def given_up(self):
         return {x for each in self.runs.values() for x in each.replaces}
+
+    def _is_first_state(self, run, other, step):
+        ours, theirs = (self._state(dataclasses.replace(x, step=step))["w"] for x in (run, other))
+        return step == self._first_steps[run.run] and (ours == theirs).all()
 
     def _judge(self, parent, step):
         given_up = self.given_up

@@ -107,10 +107,9 @@ class Story(Job):
         await self.settles()
         await self.stops_all()
         file = self.file(name := self.dice.choice(self.names))
-        if earlier := sorted(file.parent.glob("*-earlier*")):
-            shutil.copy(self.dice.choice(earlier), file)
-            self.told_to_found.add(name)
-            await self._starts_again_from(name)
+        file.write_bytes(self.dice.choice(self.history))
+        self.told_to_found.add(name)
+        await self._starts_again_from(name)
 
     async def _starts_again_from(self, name):
         self.goes_back = {name}

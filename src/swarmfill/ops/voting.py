@@ -125,7 +125,7 @@ class Voter:
             note = note.naming(theirs.founder, theirs.term)
         if stands and named == (note.term, note.founder):
             note = replace(note, voted_for=note.voted_for or ballot.name)
-        if note.founder != self.name or note.force:
+        if note.founder != self.name or (note.force and note.force.is_fresh(time.time())):
             return note
         self._accepts |= not had_role
         return (
