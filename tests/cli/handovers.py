@@ -14,6 +14,7 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.cli import main
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
+from swarmfill.worker.saving import handover
 from tests.cli.site import eventually
 from tests.ports import free_address
 
@@ -111,7 +112,14 @@ class Pair:
                         both.set()
             return worker.step
 
-        with ThreadPoolExecutor() as pool:
+        def save_together(*arguments, save=handover.save):
+            """The first to exit would leave a starved partner without the last record."""
+            save(*arguments)
+            saved.wait(120)
+
+        saved = threading.Barrier(2)
+        with pytest.MonkeyPatch.context() as patch, ThreadPoolExecutor() as pool:
+            patch.setattr(handover, "save", save_together)
             steps = pool.map(train, (swarmfill.found, swarmfill.join), (a, b))
             both.wait()
             words = ["handover", at["a"], f"--credentials={keys['a']}", "--wait=0", "--yes"]

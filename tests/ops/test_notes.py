@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 import swarmfill
-from swarmfill.descent import continuing
+from swarmfill.descent import Origin, choosing, continuing
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import handover, notes, wire
 from swarmfill.ops.take_over import TakeOver
@@ -73,6 +73,14 @@ def test_a_force_lapses_with_time_and_once_the_run_has_gone_on(site):
     assert forced.has_won(forced.note, now_s) and not forced.has_won(forced.note, now_s + 3601)
     forced.weigh([wire.Saved(run_id("s"), 99, int(now_s * 1000) + 5, continuing(NOTE.origin))])
     assert not forced.has_won(forced.note, now_s)
+
+
+def test_a_second_undo_covers_all_that_the_first_gave_up(site):
+    undo = Origin(run_id("u"), choosing(NOTE.origin, NOTE.step))
+    handover.note_entered(site.voter("b").folder, undo, is_draining=False)
+    site.take_over("b", forces=True).do()
+    requeued = continuing(Origin(run_id("s"), continuing(NOTE.origin)))
+    assert site.voter("b").note.force.covers(Origin(run_id("t"), requeued))
 
 
 def test_a_founder_that_was_replaced_on_disk_no_longer_wins(site):

@@ -93,6 +93,7 @@ class Story(Job):
 
     async def forces_in_vain(self, name):
         """That machine is preempted before its worker starts, and stays away for hours."""
+        await self.stops_all()
         if await self.takes_over(name, forces=True):
             await asyncio.sleep(7200)
 

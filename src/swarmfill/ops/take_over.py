@@ -34,6 +34,8 @@ class TakeOver:
         self.folder: Path = folder
         self.note = note
         self._known: list[Dated] = []
+        self._ended: set[str] = set()
+        """The lines that were given up before, whatever their generation."""
         self.has_gone_on = False
 
     async def look(self) -> None:
@@ -61,6 +63,8 @@ class TakeOver:
         self.has_gone_on = any(each.run == note.run and not each.is_open for each in shared)
         self.has_gone_on |= any(succeeds(x, own) for x in (*seen, *(y.origin for y in shared)))
         seen += [Origin(own.run, continuing(own))] if self.has_gone_on else []
+        ran = (*seen, *(each.latest for each in shared if each.latest))
+        self._ended = {line for each in ran for line in each.descent.given_up}
         seen += (origin for each in shared for origin in each.origins)
         self._known = [each for each in seen if are_related(each.run, own.run)]
         if self.has_gone_on and not self._forces:
@@ -71,6 +75,7 @@ class TakeOver:
         if self._forces:
             by_age = sorted(self._known, key=lambda each: each.descent.generation)
             known = {line_of(each): each.descent.generation for each in by_age}
+            known = {line: last for line, last in known.items() if line not in self._ended}
             force = Force(
                 now_ms,
                 choosing(self.note.origin, self.note.step, self._known),
