@@ -76,19 +76,23 @@ def test_a_reset_optimizer_steps_as_a_new_one_although_it_counts_in_attributes(k
     assert torch.equal(model.weight, twin.weight) and used.optimizer.own_setting == 5
 
 
-def schedule(steps_before):
+def schedule(steps_before, chained=False):
     optimizer = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1000)
     scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, 1.0, 0.0, 1000)
+    if chained:
+        scheduler = torch.optim.lr_scheduler.ChainedScheduler([scheduler])
     for _ in range(steps_before):
         optimizer.step()
         scheduler.step()
     return Schedules([scheduler], 10), optimizer.param_groups[0]
 
 
-@pytest.mark.parametrize("joiners_steps", [0, 60])
+@pytest.mark.parametrize("chained", [False, True])
+@pytest.mark.parametrize("own_steps", [0, 60])
 @pytest.mark.parametrize("step", [0, 20, 700])
-def test_a_schedule_that_has_had_steps_goes_on_and_a_joiner_follows_it(step, joiners_steps):
-    (founder, first), (joiner, second), (third, last) = map(schedule, (60, joiners_steps, 0))
+def test_a_schedule_that_has_had_steps_goes_on_and_a_joiner_follows_it(step, own_steps, chained):
+    made = (schedule(steps, chained) for steps in (60, own_steps, 0))
+    (founder, first), (joiner, second), (third, last) = made
     founder.wind(0)
     founder.wind(step)
     joiner.load(step, founder.shared)

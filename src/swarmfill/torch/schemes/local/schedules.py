@@ -70,14 +70,14 @@ class Schedules:
 
     def wind(self, step: int) -> None:
         if self._leads is None:  # Only a founder comes here with no load.
-            self._leads = [max(getattr(s, "last_epoch", 0) - step, 0) for s in self._schedulers]
+            self._leads = [max(_steps_of(s, 0) - step, 0) for s in self._schedulers]
             if any(self._leads):
                 self._keep([])
         if step < self._step:
             self._go_to(self._latest_before(step))
         for scheduler, lead in (led := list(zip(self._schedulers, self._leads, strict=True))):
             due = self._step + lead
-            for _ in range(due - getattr(scheduler, "last_epoch", due)) if lead else ():
+            for _ in range(due - _steps_of(scheduler, due)) if lead else ():
                 stepping.step_scheduler(scheduler, torch.nan)
         while self._schedulers and self._step < step:
             is_kept = step - self._step <= 2 * self._period
@@ -85,7 +85,7 @@ class Schedules:
                 earlier = [each for each in self._marks if each.step < self._step]
                 self._keep([*earlier[-1:], self._mark()])
             for scheduler, lead in led:  # The loop may have stepped it already.
-                if getattr(scheduler, "last_epoch", self._step) <= self._step + lead:
+                if _steps_of(scheduler, self._step) <= self._step + lead:
                     stepping.step_scheduler(scheduler, torch.nan)
             self._step += 1
 
@@ -131,6 +131,14 @@ class Schedules:
             for key, value in settings.items():
                 old = group.get(key)
                 group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
+
+
+def _steps_of(scheduler: LRScheduler, default: int) -> int:
+    """A `ChainedScheduler` leaves the counting to those within it."""
+    if hasattr(scheduler, "last_epoch"):
+        return scheduler.last_epoch
+    counting = (each for each in stepping.phases(scheduler) if hasattr(each, "last_epoch"))
+    return next((each.last_epoch for each in counting), default)
 
 
 def _state_of(scheduler: LRScheduler) -> dict[str, Any]:
