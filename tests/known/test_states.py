@@ -128,3 +128,8 @@ def test_a_join_through_one_flipped_member_does_not_take_its_state_for_verified(
     joiner = world.join(Host("out"), ["w0"])
     world.run_until(lambda: joiner.life.is_verified, "it did not join", look_s=0.001)
     assert joiner.life.verification.disputes or not world.checker.truth.excuses
+
+
+@known("They get the origin's bytes from before its flip.", strict=False)
+def test_the_joiners_of_a_recovered_run_get_the_state_that_it_began_from():
+    play(2100002463)

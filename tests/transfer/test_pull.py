@@ -99,7 +99,7 @@ def test_other_members_only_witness_while_a_neighbor_can_serve(rig):
 
 
 @pytest.mark.parametrize("wrong", [flipped(STATE), flipped(STATE, True), {**STATE, "lr": 1}])
-def test_an_outvoted_donor_costs_no_retry(rig, wrong):
+def test_an_outvoted_donor_costs_no_retry(rig, unhurried, wrong):
     members, ours = rig.start(wrong, STATE, STATE), blank(STATE)
     pulled = rig.pull(ours, members)
     assert same(ours, STATE) and "lr" not in ours
