@@ -15,7 +15,7 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.group import events
 from swarmfill.torch.data import loader
-from swarmfill.worker import notice
+from swarmfill.worker import effects, notice
 from swarmfill.worker.saving import saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
 from tests.worker.rescue_files import rescue_files
@@ -374,6 +374,39 @@ def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
         assert not early or job.step(worker).used is None
     tell(folder / "saved")
     return path
+
+
+def repaired_as_the_group_stops(config, scheme, folder):
+    job, name = Job(scheme, "plain"), config.credentials.name
+    noticed, notice.WAIT_S = listen(), 0.1
+
+    def never_admitted(admit):
+        yield from catch_up(False)
+        os.kill(os.getpid(), signal.SIGTERM)
+        while True:
+            yield effects.Receive(None)
+
+    enter = job.replica.join if config.neighbors else functools.partial(job.replica.found, size=2)
+    with enter(config) as worker:
+        while name == "a" or worker.step < 12:
+            job.step(worker)
+            if (folder / "saved").exists():
+                return None
+        engine = worker.core._engine
+        catch_up, engine.life._joining.catch_up = engine.life._joining.catch_up, never_admitted
+        engine.sidecar.post(events.Behind("it was paused", engine.life.run, ()))
+        while not noticed.wait(0.02):
+            job.step(worker)
+        path = worker.save(folder / "own")
+    tell(folder / "saved")
+    return path
+
+
+@pytest.mark.parametrize("scheme", ["streaming", "diloco"])
+def test_a_notice_between_a_repair_and_the_next_step_ends_in_a_checkpoint(lab, scheme):
+    configs = lab.config("a"), lab.config("b", "a")
+    started = [lab.start(1, repaired_as_the_group_stops, c, scheme, lab.folder) for c in configs]
+    assert lab.results(started[-1]) == [lab.folder / "own"]
 
 
 @pytest.mark.parametrize("scheme", ["streaming", "diloco"])

@@ -153,10 +153,12 @@ class Engine:
         self._repairing = False
         """True from the start of a pull until its state is verified and published."""
         self.on_revert: Callable[[], None] | None = None
-        """Told when a repair has failed, and the state is whole again, as it was before."""
+        """Told when the state is whole again after a failed repair, or after any for a notice."""
         self.paused: tuple[Flow[Any], effects.Effect, float] | None = None
         self._waiting_since = 0.0
         """When the present call began."""
+        self._has_begun_repair = False
+        """Within the present call."""
         self._abandoning = self._has_abandoned = False
         self.start = starts.under_way(config) or starts.Start()
         self._descents: dict[bytes, Descent] = {}
@@ -236,6 +238,7 @@ class Engine:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
         self._waiting_since, has_applied, was_refused = time.monotonic(), False, False
+        self._has_begun_repair = False
         self._state_reader.is_lent = False
         try:
             effect = effect or next(flow)
@@ -488,6 +491,7 @@ class Engine:
                 self._backup.keep()
                 self._kept_run, self._kept_versions = run, self._versioning.versions
                 self._kept_step, self._repairing = self._published_step, True
+                self._has_begun_repair = True
                 self._kept_outvoted = self.life.verification.strikes > 0
             case effects.Revert():
                 self._has_abandoned |= self._abandoning
@@ -572,7 +576,7 @@ class Engine:
 
     @property
     def _may_yield_to_save(self) -> bool:
-        return self._abandoning or (self._repairing and self._kept_run is not None)
+        return self._abandoning or self._has_begun_repair
 
     def _receive_or_yield(self, timeout_s: float | None) -> Any:
         """Waits for news in a repair that cannot pause, since another thread is the one to save.
@@ -587,6 +591,9 @@ class Engine:
         end = math.inf if timeout_s is None else time.monotonic() + timeout_s
         while True:
             self._heed_notice()
+            is_due = self._saver.ready and self.notice.is_overdue(self._waiting_since)
+            if is_due and self._is_whole and self.on_revert:
+                self.on_revert()  # The group may have stopped before it took this worker back.
             left_s = max(end - time.monotonic(), 0.0)
             news = self._perform(effects.Receive(min(left_s, notice.LOOK_EVERY_S)))
             if news or not left_s:
@@ -807,6 +814,7 @@ class Engine:
         self._versioning.unloaded()
         self._pulls.hashes = {}
         self._torn = self._repairing = True
+        self._has_begun_repair = not self.life.is_joining
 
     def _require_savable(self) -> None:
         """Ends a handover's tries to save, if none can succeed. `close` keeps the sound parts."""
