@@ -39,7 +39,7 @@ def test_completion():
         ("revoke a {closed} --credentials workers/a --authority authority", 2, "revoke itself"),
         ("pull absent/file {closed} --credentials workers/a", 2, "Cannot write beside"),
         ("hold {closed} --credentials workers/a --every 5", 2, "needs --checkpoint"),
-        ("hold {closed} --credentials workers/a --checkpoint absent/file", 2, "Cannot write"),
+        ("hold {closed} --credentials workers/a --checkpoint s3://b/a.json", 2, "one manifest"),
         ("cert issue Oslo/a new --authority authority", 2, "cannot name a lab"),
         ("cert issue a new --authority workers/a", 2, "not an authority"),
         ("cert install authority/run.pem workers/a", 2, "not an answer"),
