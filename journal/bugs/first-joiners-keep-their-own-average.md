@@ -10,6 +10,6 @@ Subject: Connectors. Rank 1. Fixed.
 
 **Fix.** It always records them. An object is not loaded if it has that state already, since some cannot load their first one.
 
-**Cost.** With a large state, the first joiners sit out the steps in which they fetch it, and must be able to dial a worker that has it.
+**Cost.** With a large state that differs from the founder's, the first joiners sit out the steps in which they fetch it.
 
 **Test.** `tests/torch/integrations/test_shared_states.py::test_those_who_begin_a_run_take_the_founders_state`

@@ -39,6 +39,25 @@ def test_those_who_begin_a_run_take_the_founders_state(together, kind):
     assert together(work) == [(1000, True)] * 2
 
 
+@pytest.mark.parametrize("alike", [True, False])
+def test_a_worker_outlives_a_founder_that_leaves_before_it_gives_a_large_state(together, alike):
+    def work(group, index):
+        loop, large = Loop(own := group(), [torch.ones(2)] * 40), Large()
+        large.count = 0 if alike else index
+        loop.accelerator.register_for_checkpointing(large)
+        for _ in loop.accelerator.epochs(1):
+            if not index:
+                hear("entered")
+                own.close()
+                return None
+            tell("entered")
+            for batch in loop.loader:
+                loop.usual(batch)
+        return own.replica.steps_left(), own.save()._counts().stale
+
+    assert together(work) == [None, (0, not alike)]
+
+
 class Converting(Counting):
     def state(self):
         return {"args": {"begun": self.begun}, "attributes": {"ended": int(self.ended)}}

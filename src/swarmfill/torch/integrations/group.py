@@ -334,6 +334,7 @@ class Group:
         step = self.replica.sampler.state["steps"]
         hooked.note_commit(hooked.read())  # A clock shows itself between any two readings.
         notes["resumed"], notes["first_states"] = bool(saved), (step, codec.encode(hooked.read()))
+        notes["first_digests"] = hooked.digests()
         self.worker = self.replica.found(self.config, size=self.size, step=step)
 
     def _objects(self) -> dict[str, Any]:

@@ -67,6 +67,11 @@ class Hooked:
         """Each state with the paths of its own entries, or why there is none."""
         return {name: self._read(name) for name in sorted(self._large)}
 
+    def digests(self) -> set[tuple[str, bytes]]:
+        """Of the large states. A worker that has the same need not fetch it."""
+        found = ((n, self._read(n)) for n in self._large if not self._objects[n].is_costly)
+        return {(name, sendable.digest(each[0])) for name, each in found if type(each) is tuple}
+
     def note_commit(self, before: States) -> None:
         """What a commit changes is a clock, or is the group's already, so it is never loaded."""
         for name, now in self.read().items():

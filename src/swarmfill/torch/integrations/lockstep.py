@@ -59,6 +59,8 @@ class Lockstep:
         self.loads = 0
         self.told_at = worker.step
         """The step in whose commit the states of the last load were told."""
+        self._begins_run = False
+        """Whether a fresh run begins with this worker, and so may have no other that can go on."""
         if not hooked:
             return
         replica.on_telling = self._hear
@@ -71,6 +73,10 @@ class Lockstep:
                 self._seen, self._behind = None, bool(told)
             else:  # Every hook that could make a state is still to run here too.
                 self._missing = {n: why for n, why in self._missing.items() if why != UNREAD}
+                self._begins_run = not replica.state.notes["resumed"]
+                hooked.read()
+                for name, _ in hooked.digests() & replica.state.notes["first_digests"]:
+                    self._missing.pop(name, None)
 
     @property
     def stale(self) -> bool:
@@ -233,7 +239,7 @@ class Lockstep:
             if why in (None, _STALE, UNREAD):
                 continue
             text = f"this worker cannot get the state of {name.rpartition(' ')[0]}: {why}"
-            if self._joining and not self._allow_stale:
+            if self._joining and not (self._allow_stale or self._begins_run):
                 if self._worker.size == 1 and self._replica.steps_left():
                     self._worker.core._engine.write_rescue_file("The run's last worker stops")
                 self._worker.close()

@@ -118,6 +118,14 @@ def same(one: Any, other: Any) -> bool:
     )
 
 
+def digest(value: Any) -> bytes:
+    flat = tensors.Flat().of(value)
+    hasher = xxhash.xxh3_128(flat.values + repr(flat.specs).encode())
+    for each in flat.tensors.values():
+        hasher.update(tensors.bytes_of(each))
+    return hasher.digest()
+
+
 def _is_hash(value: Any) -> bool:
     return type(value) is tuple and len(value) == 4 and type(value[0]) is str and value[0] == _HASH
 
