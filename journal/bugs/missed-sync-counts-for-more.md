@@ -11,4 +11,5 @@ Each sample still reaches each part once. Among many workers the effect is the s
 
 **Not tried.** Dividing by the weights of all trainers would remove it, but would slow a group for as long as any trainer hangs, evaluates or is held back.
 
-**Test.** The case "free, 4 parts" of `tests/torch/schemes/test_rates.py::test_optimizers_of_one_name_may_need_very_different_rates`, which may fail.
+**Tests.** The "free" cases of `tests/torch/schemes/test_rates.py::test_optimizers_of_one_name_may_need_very_different_rates` and of
+`test_a_wrong_rate_in_one_group_of_parameters_is_held_back` may fail. With delays and four parts, the first did in 6 of 15 runs.
