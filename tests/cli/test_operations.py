@@ -256,7 +256,8 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
 
     site.kill("c")
     site.start("d")  # From the early copy.
-    assert tick("d")["step"] < step_in(file) == recovered["step"]
+    early = tick("d")  # A run that a person has restored takes the file at once.
+    assert (step_in(file), step_in(early["kept"])) == (early["step"], recovered["step"])
     eventually(lambda: site.status("d")["group"]["step"] > recovered["step"] + 1)
     restored = tick("d")
     earlier = set(Path().glob("checkpoint*-earlier.*"))
