@@ -84,10 +84,13 @@ def test_the_steps_of_half_a_plain_round_are_not_dealt_again(configs):
 
 
 def test_weights_that_may_or_may_not_hold_the_unsent_steps_are_refused(configs):
+    def first_stage():
+        with (adapter := program.adapter(StreamingDiLoCo)).found(configs[0]) as worker:
+            program.train(worker, 30)
+        return weakref.ref(adapter)
+
     program = Program()
-    with (first := program.adapter(StreamingDiLoCo)).found(configs[0]) as worker:
-        program.train(worker, 30)
-    first, worker, before = weakref.ref(first), None, program.sampler.state_dict()
+    first, before = first_stage(), program.sampler.state_dict()
     program.model[1].data.mul_(0.9)
     with pytest.raises(ConfigError, match="the model has been changed since its worker left"):
         program.adapter(Replica).found(configs[0]).close()
