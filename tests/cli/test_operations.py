@@ -198,6 +198,7 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     # tests/deploy scrapes a loss, and the simulator has links that are slow enough to time.
     unknown = {"loss", "link_up_bytes_per_second", "link_down_bytes_per_second"}
     later = {"join_phase_seconds", "join_donor_bytes", "checkpoint_timestamp_seconds"}
+    later.add("join_seconds")  # A founder has had no join.
     listed = set(re.findall(r"`(\w+)`", table))
     assert listed >= unknown | later and {*metrics} == listed - unknown - later
 
