@@ -31,6 +31,11 @@ in stripes loses the crossing that its [early proposal](../early-plans.md) saved
 third of the links are slow, they set the pace in stripes too. Links that heal one
 after another now get 4 s instead of 2.5, since a dial that has just failed is repeated only after 3.9 s.
 
+**Tests that changed.** Three stories still hold with updates of 256 KiB, but no longer fail without their rules: a lone voter cannot
+decide such an update, and a flip that is timed by the decision now lands at another moment. They run at both sizes. A joiner beside a
+standby takes 10 to 13% of the state from afar by seed, as at 22d16f27, and the test's seed moved to the upper end. One test counted a
+fourth slow step when it was decided, 10 s before the last member had it, and now counts the three that all have applied.
+
 **What remains** is [a member that the group does not wait for](unawaited-heir-lacks-the-last-steps.md).
 
 **Test.** `tests/lab/simulator/test_slow_heirs.py`

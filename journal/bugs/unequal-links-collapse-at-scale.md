@@ -12,4 +12,5 @@ Now [an uplink that overflows is paced](../full-links.md), and one plan leaves o
 **What remains.** In one run on 160 machines with 30 slow links, training was at 56 to 88% for 80 s, and then returned to 97%. Those 80 s were not traced. In the simulator, the leader takes
 a sound member at 1 Gbit/s for clogged after the first restart, and the next steps are planned twice each. The simulator overstates a restart, so the real cause may differ.
 
-**Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue, and what remains has no test.
+**Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue.
+`tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows a simulated gap of 11.5 s from the same trigger, and not the 80 s.

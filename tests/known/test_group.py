@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator import stripes
 from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
     gaps_s,
@@ -70,3 +71,14 @@ def test_leavers_hand_over_within_their_notice_to_hidden_heirs_whose_downlinks_a
     step = view(world).step
     world.timeline.run(15)
     assert view(world).step > step
+
+
+@known("The sum that meets the slowdown takes several periods.")
+def test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most():
+    world = group("abcd" * 6, striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
+    take_steps(world, 12)
+    next_step(world)
+    for number, gbps in {2: 3.2, 5: 3.2, 7: 3.2, 12: 3.2, 9: 1.0, 14: 1.0}.items():
+        stripes.slow_down(world, f"w{number}", gbps)
+    take_steps(world, 2)
+    assert max(gaps_s(world, -3)) < 2 * 3.2

@@ -107,8 +107,8 @@ def sleeper_asks_about_an_old_record():
     assert any(isinstance(body, Promise) for body in said)
 
 
-def things_change_while_a_proposal_is_out():
-    world = group("abc", update_bytes=8 << 10)
+def things_change_while_a_proposal_is_out(update_bytes=8 << 10):
+    world = group("abc", update_bytes=update_bytes)
     leader = world.workers["w0"].sidecar.node.replica
     world.join(Host("w3"), standby=True)
     world.timeline.run(1)
@@ -510,6 +510,10 @@ def test_the_story_holds_with_its_rule_and_fails_without(rule, monkeypatch):
     with pytest.raises((Violation, AssertionError, ProtocolError)) as failure:
         story()
     print(rule, "->", str(failure.value).splitlines()[0])
+
+
+def test_things_may_change_while_a_bulky_proposal_spreads():
+    things_change_while_a_proposal_is_out(256 << 10)
 
 
 def test_newcomers_with_another_apply_cost_the_members_nothing_however_many():

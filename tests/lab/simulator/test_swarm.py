@@ -43,7 +43,7 @@ def test_joiners_that_list_each_other_as_neighbors_are_a_swarm_too(monkeypatch):
 
 
 def with_a_standby(monkeypatch, **job):
-    refill = Refill(monkeypatch, 0, update_bytes=8 << 10, **job)
+    refill = Refill(monkeypatch, 0, **job)
     standby = refill.world.join(Host("spare", "z"), refill.members[:1], standby=True)
     refill.world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
     refill.world.timeline.run(1)
@@ -51,12 +51,16 @@ def with_a_standby(monkeypatch, **job):
     return refill
 
 
-@pytest.mark.parametrize("neighbors", [["w2"], ["spare"], ["spare", "w1"]], ids=" ".join)
-def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors):
-    refill = with_a_standby(monkeypatch)
+@pytest.mark.parametrize(
+    ("neighbors", "update_kib", "most"),
+    [(["w2"], 8, 0.1), (["w2"], 256, 0.14), (["spare"], 256, 0.1), (["spare", "w1"], 256, 0.1)],
+)
+def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors, update_kib, most):
+    """Through a far neighbor, six to eight of the 60 parts cross, by the moment in the step."""
+    refill = with_a_standby(monkeypatch, update_bytes=update_kib << 10)
     joiner = refill.world.join(Host("new", "z"), neighbors)
     refill.finish([joiner])
-    assert refill.crossings < 0.1 and "spare" not in joiner.pulls.pulled.witnesses
+    assert refill.crossings < most and "spare" not in joiner.pulls.pulled.witnesses
 
 
 @pytest.mark.parametrize("first_share", [1, 0.005, 0.001])

@@ -123,9 +123,9 @@ def newcomers_differ_late(hang=None):
     assert [world.workers[name].life.pulls for name in ("w0", "w1")] == [0, 1]
 
 
-def senior_proven_member_is_in_repair_as_two_programs_part():
+def senior_proven_member_is_in_repair_as_two_programs_part(update_bytes=8 << 10):
     """The others are two against two, and its repair is slow, if most of them agree at all."""
-    world = group("aaa", transfer_s=1.5, update_bytes=8 << 10)
+    world = group("aaa", transfer_s=1.5, update_bytes=update_bytes)
     for number in (3, 4):
         world.join(Host(f"w{number}", differs_at=20))
     world.fault("the joiners", "have an apply that differs from step 20")
@@ -155,8 +155,13 @@ def standby_breaks_a_pairs_tie():
     assert not world.checker.truth.excuses
 
 
-def third_member_is_away_as_a_bit_flips():
-    world = group("aaa", update_bytes=8 << 10)
+def test_two_stories_of_ties_hold_with_updates_that_spread_first():
+    third_member_is_away_as_a_bit_flips(256 << 10)
+    senior_proven_member_is_in_repair_as_two_programs_part(256 << 10)
+
+
+def third_member_is_away_as_a_bit_flips(update_bytes=8 << 10):
+    world = group("aaa", update_bytes=update_bytes)
     take_steps(world, 3)
     next_step(world)
     world.pause("w2", 10.0)
