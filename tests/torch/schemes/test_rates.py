@@ -28,12 +28,11 @@ def either_timing(request):
     return request.param
 
 
-@pytest.fixture
-def syncs_may_be_missed(request, either_timing):
-    """An open bug can take the weights past a bound of twice the sound move."""
-    if either_timing == "free":
-        reason = "journal/bugs/missed-sync-counts-for-more.md"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError))
+def assert_under_twice_the_rate(move, timing):
+    """At the real timing, an open bug can take the weights a little past that."""
+    if timing == "free" and 2e-3 <= move < 3e-3:
+        pytest.xfail("journal/bugs/missed-sync-counts-for-more.md")
+    assert move < 2e-3
 
 
 def sgd(rate):
@@ -117,7 +116,7 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 
 @each_scheme
 def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(
-    configs, caplog, syncs_may_be_missed, scheme
+    configs, caplog, either_timing, scheme
 ):
     """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
     where timing decides which get those, the weights' move is measured from its end too."""
@@ -139,9 +138,9 @@ def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(
         return worker.step
 
     steps, [(before, since)] = max(together(configs, replicas, loop)), start
-    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * (steps - since)
-    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
     assert held_back(caplog) == {"w2"}
+    moves = [(each - groups_weight(replicas[0])).abs().max() for each in (before, first)]
+    assert_under_twice_the_rate(max(moves[0] / (steps - since), moves[1] / steps), either_timing)
 
 
 @each_scheme
@@ -389,7 +388,9 @@ def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, eith
 
 
 @each_scheme
-def test_optimizers_of_one_name_may_need_very_different_rates(configs, syncs_may_be_missed, scheme):
+def test_optimizers_of_one_name_may_need_very_different_rates(configs, either_timing, scheme):
     adam, plain = (type("Own", (kind,), {}) for kind in (torch.optim.Adam, torch.optim.SGD))
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
-    assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3
+    move = moves_of_the_first(configs, scheme, makers, factor=0.01)
+    assert move > 1e-4
+    assert_under_twice_the_rate(move, either_timing)
