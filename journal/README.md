@@ -91,6 +91,9 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 
 ## Training
 
+- [The sampler records the parts that it counts](recorded-parts.md)
+- [One test for outages](outage-test.md)
+- [Where a schedule is after a restore or a resume](new-schedules.md)
 - [The PyTorch adapter](torch-adapter.md)
 - [Ordinary models and optimizers](torch-ordinary.md)
 - [Trainer, Accelerate and Lightning](torch-integrations.md)
@@ -127,6 +130,8 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 
 ## Operating
 
+- [A run records its descent](descent.md)
+- [Revocations travel on the links](revocations-on-links.md)
 - [Trust between labs: names, keys and revocation](trust.md)
 - [The deployment: founding once under a supervisor](deployment.md)
 - [Starting together, upgrading, and taking the model out](launching.md)

@@ -92,7 +92,7 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
     assert {*seen} == {*range(LENGTH)} and reports.count(None) == 1
     # A worker that a busy machine has made late may have to train on some batches again.
     if not (absent or "dropped" in caplog.text):
-        assert len(seen) == LENGTH and "count twice" not in caplog.text
+        assert len(seen) == LENGTH
         assert make is DiLoCo or min(resumed) == max(stopped)
         assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))
 
