@@ -29,8 +29,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Behind NAT, an evaluation on the only open member stopped the run for good](busy-open-member-ends-the-run.md) | Fixed |
 | 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
 | 1 | [Dead voters were not replaced while the other voters' uplinks were full](vote-waits-behind-a-gradient.md) | Fixed |
-| 1 | [Leavers are killed before heirs on slow downlinks have the votes or the last step](leavers-killed-before-slow-heirs-hear.md) | Limit |
 | 1 | [Leavers kept their votes until slow gradients had crossed, so the end of their notice stopped the run](leavers-outstay-their-notice.md) | Fixed |
+| 1 | [Leavers were killed before heirs on slow downlinks had the votes or the last step](leavers-killed-before-slow-heirs-hear.md) | Fixed |
 | 1 | [Losing the largest hidden lab while the only open member hangs stops the run](largest-lab-dies-during-a-hang.md) | Limit |
 | 1 | [Of two members, a busy voter resigned in favor of one that had just died](busy-voter-hands-the-run-to-the-dead.md) | Fixed |
 | 1 | [One failed link to the proposer stopped a lone worker](one-link-stops-a-lone-worker.md) | Fixed |
@@ -50,14 +50,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [With a lab mate first in `neighbors`, a second lab could not join](near-neighbor-drops-the-label.md) | Fixed |
 | 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
 | 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
+| 2 | [A bit that flipped in a sum, and stayed within the bound, was applied by every member](small-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A leader that rests waits for its children for good](resting-leader-waits-for-its-children.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
 | 2 | [A learner never asks a member that has stalled, although that member waits for it](learner-shuns-a-stalled-leader.md) | Fixed |
 | 2 | [A lone worker that was restarted under its name was never in `departed`](restarted-lone-worker-never-departs.md) | Fixed |
 | 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Limit |
+| 2 | [A newcomer that lacked descriptors accused all voters, and became the only one](one-accuser-takes-every-vote.md) | Fixed |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
+| 2 | [A small region on more machines held most of the votes](small-region-holds-the-majority.md) | Fixed |
+| 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Limit |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
+| 2 | [While a founding waited for latecomers, only the founder voted](founder-votes-alone-while-it-waits.md) | Fixed |
 | 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Limit |
 | 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
@@ -69,25 +74,33 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A join through a donor that had just started was refused after 30 s](description-overtakes-the-opening.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
+| 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
+| 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
+| 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
 | 3 | [A standby was never promoted while an older one had no `wanted_size`](standby-waits-behind-another.md) | Fixed |
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
+| 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker that has lost track of the run tries only a member that has left](lost-worker-tries-only-a-member-that-has-left.md) | Fixed |
+| 3 | [A worker that is away while all whom it knows are replaced never finds the group](absent-worker-knows-no-member.md) | Open |
 | 3 | [A worker that was dropped for hanging is never called back](worker-dropped-for-hanging-is-never-called.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
 | 3 | [After a hang and a short cut, a hidden member evicted everybody and locked out the open ones](hidden-member-evicts-both-open-ones.md) | Fixed |
+| 3 | [After one `next_length` the length could never change by vote, and one worker could set it](next-length-sticks.md) | Fixed |
+| 3 | [After one long evaluation, a hung trainer stopped the group for 45 s](evaluation-lengthens-the-wait-for-a-hang.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
-| 3 | [In two stories, not everybody trains again once the faults have ended](healed-group-leaves-a-worker-out.md) | Open |
+| 3 | [Hidden heirs with full downlinks do not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Open |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
-| 3 | [The founder's death in a run's first seconds stops it, if most other founders are hidden](founder-is-the-only-voter-for-longer.md) | Open |
+| 3 | [The founder's death in a run's first seconds stopped it, if most other founders were hidden](founder-is-the-only-voter-for-longer.md) | Fixed |
+| 3 | [The only open member cannot come back if it is too far behind to replay](open-member-too-far-behind-cannot-return.md) | Open |
 | 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
@@ -104,12 +117,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable fetched every byte three times](inseparable-apply-pulls-three-times.md) | Fixed |
+| 4 | [A newcomer reported a stall when steps took 30 s](newcomer-calls-a-slow-run-stalled.md) | Fixed |
 | 4 | [A newcomer that everybody can dial waited 2.5 s for its rank](dialable-newcomer-waits-for-knocks.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
+| 4 | [After a recovery's origin has died, the next `recover` takes half a minute](second-recovery-waits-for-the-dead-origin.md) | Open |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
+| 4 | [If most trainers hang, the sound ones wait for over 30 s](most-trainers-hang-for-half-a-minute.md) | Open |
+| 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
 | 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
 | 4 | [One of three members that cannot receive the updates pulls again and again](slow-third-member-pulls-in-a-loop.md) | Open |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
@@ -129,26 +146,36 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A joiner loaded a dead run's state, and was refused by the live one](leftover-neighbor-blocks-joins.md) | Fixed |
 | 1 | [A juror that voted twice made its flipped bit the run's](reset-makes-a-flip-the-runs.md) | Fixed |
 | 1 | [A juror whose link was reset voted twice for a checkpoint](reset-witness-votes-twice.md) | Fixed |
-| 1 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Limit |
+| 1 | [A load cut the program's own set off from the state](set-is-not-loaded-in-place.md) | Fixed |
 | 1 | [A numpy string in the state ended every worker](numpy-string-ends-every-worker.md) | Fixed |
 | 1 | [A recovery ended the replacement that was waiting to join](recover-ends-waiting-replacement.md) | Fixed |
+| 1 | [A repair mended a copy of a read-only array, and the program kept the flip](repair-detaches-a-locked-array.md) | Fixed |
+| 1 | [A repair replaced a member's seeded state by a donor's](repair-overwrites-own-seeded.md) | Fixed |
 | 1 | [A repair with no room for its copy overwrote the last state](repair-without-copy-loses-the-run.md) | Fixed |
 | 1 | [A second try to found a restored run made it unjoinable](busy-port-makes-run-unjoinable.md) | Fixed |
 | 1 | [A standby's promotion reloaded its whole state with an older step's placement](promotion-reloads-with-stale-placement.md) | Fixed |
 | 1 | [A state of one's own in another order was loaded with its arrays swapped](own-state-in-other-order-is-swapped.md) | Fixed |
 | 1 | [A worker that could dial only one juror took that juror's wrong state for verified](one-word-copy-is-not-compared.md) | Fixed |
+| 1 | [A worker that was pulling gave a peer a shard that it lacked](repairing-worker-gives-an-emptied-shard.md) | Fixed |
 | 1 | [After a catch-up, a gradient from a flipped state passed the audit](flip-after-catching-up-is-used.md) | Fixed |
 | 1 | [An array that gained an earlier path was no longer loaded in place](second-path-detaches-array.md) | Fixed |
+| 1 | [Checkpoints had older seeded state than their writer could have had](checkpoints-have-stale-seeded-state.md) | Fixed |
 | 1 | [Just after a recovery, the origin's flipped bit beat a standby with the right state](flip-after-recover-wins.md) | Fixed |
 | 1 | [One flipped bit ended a run of two, although a new standby held the right state too](one-donor-and-one-witness-count-as-one.md) | Fixed |
 | 1 | [The log confirmed a checkpoint with a flipped frozen weight](log-confirms-a-flipped-frozen-weight.md) | Fixed |
 | 1 | [Two copies of a flipped bit outvoted the root that their donor had given](two-copies-of-a-flip-win.md) | Fixed |
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
+| 2 | [A DiLoCo's standby was promoted with the buffers of the day that it joined](promoted-diloco-standby-keeps-stale-seeded.md) | Fixed |
+| 2 | [A bit that flipped between `restore` and `found` became the run's](flip-after-restore-becomes-the-run.md) | Fixed |
 | 2 | [A checkpoint from outside a NAT could hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Fixed |
+| 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
+| 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
 | 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
+| 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Open |
+| 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Open |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
@@ -157,15 +184,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
+| 2 | [A repair keeps the statistics that the flipped weight has ruined](repair-keeps-ruined-statistics.md) | Open |
 | 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
 | 2 | [A right copy is overwritten, because it is credited to a juror that contradicted it](copy-is-credited-to-a-juror-that-contradicted-it.md) | Fixed |
 | 2 | [A run could be founded from what a failed join had left](found-accepts-a-failed-joins-state.md) | Fixed |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
+| 2 | [A standby kept a half-loaded state when every member left during its repair](standby-outlasts-the-run-with-a-torn-state.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Fixed |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
 | 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
+| 2 | [A survivor that came late to a recovery was not compared with the chosen state](late-survivor-is-not-compared.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
@@ -178,16 +208,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
+| 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
+| 3 | [A flip in a large state stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Open |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
 | 3 | [A flipped bit in an evicted member ended a healthy run with a tie](evicted-members-flip-ties-the-audit.md) | Fixed |
 | 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
+| 3 | [A hung joiner kept the donors' room from every other](hung-joiner-keeps-everybody-out.md) | Fixed |
 | 3 | [A join crashed for lack of room when no part was left to order](stale-lack-of-room-crashes-a-join.md) | Fixed |
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
+| 3 | [A pair stops when different parts of a small state flip in each](pair-with-two-flips-stops.md) | Open |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair close to `ulimit -v` can abort its worker](repair-near-the-address-limit-aborts.md) | Fixed |
@@ -199,27 +233,38 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [A whole pull stalled after a donor had refused its stripe](refused-stripe-stalls-a-whole-pull.md) | Fixed |
 | 3 | [A worker crashed at its first hash while address space was short](hash-outgrows-the-stack.md) | Fixed |
-| 3 | [A worker stops although two others could have shown which state is right](worker-stops-beside-two-right-copies.md) | Open |
+| 3 | [A worker that was pulling dropped the news of a recovery, and asked for the old run](repair-asks-for-a-former-run.md) | Fixed |
+| 3 | [A worker with over 200 neighbors could not join](long-neighbor-list-cannot-join.md) | Fixed |
+| 3 | [An `apply` that raised on a part that had not come ended the join](wrong-parts-end-the-join.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
+| 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
-| 3 | [In the simulator, a worker gives a shard that its own repair has begun to replace](repairing-worker-gives-an-emptied-shard.md) | Open |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
+| 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Open |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
 | 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
 | 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
+| 3 | [`found` took a state that a failed `transfer.pull` had half overwritten](found-takes-a-half-pulled-state.md) | Fixed |
+| 3 | [`touches` read a transposed common array before it was loaded](touches-reads-an-unloaded-table.md) | Fixed |
+| 4 | [A changing layout multiplied a donor's budget](new-layout-multiplies-the-budget.md) | Fixed |
 | 4 | [A damaged worker is not repaired while every other copy is behind NAT](damaged-worker-cannot-dial-a-copy.md) | Open |
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
+| 4 | [A joiner waits for parts that later joiners are to fetch](joiner-waits-for-later-joiners.md) | Open |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
 | 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Fixed |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
+| 4 | [A wrong declaration of parts costs a joiner three pulls](healed-group-leaves-a-worker-out.md) | Open |
+| 4 | [After any excuse, the simulator's judge no longer checked the repairs of parts](judge-excuses-every-later-part-repair.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
 | 4 | [The judge counts a worker and its copy as two voices](judge-counts-a-chain-of-copies-as-two-voices.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
 | 4 | [The simulator seals a state anew when it is put back](simulator-reseals-a-state-that-is-put-back.md) | Fixed |
 | 4 | [The simulator takes falling behind for being outvoted](simulator-takes-falling-behind-for-a-verdict.md) | Fixed |
+| 4 | [The simulator's judge took a flip that undid another for a verified copy](judge-takes-an-undone-flip-for-a-right-copy.md) | Fixed |
+| 4 | [The simulator's judge took a worker that had left for one that was stopped](worker-stops-beside-two-right-copies.md) | Fixed |
 | 4 | [`recover` asks a question that its operator lacks the facts to answer](simulated-operator-picks-the-wrong-state.md) | Fixed |
 
 ## Operators
@@ -230,40 +275,69 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A `pull --resume` that reached nobody deleted the last earlier checkpoint](resume-deletes-before-it-asks.md) | Fixed |
 | 1 | [A `save` that failed closed a worker of several ranks](failed-save-closes-ranks.md) | Fixed |
 | 1 | [A bit that flipped in a waiting survivor replaced its own sound checkpoint](idle-flip-replaces-file.md) | Fixed |
+| 1 | [A bucket that stalled made three live holders lose decided steps](slow-bucket-makes-holders-lose-steps.md) | Fixed |
+| 1 | [A crash before the first save after an undo brought the upgrade back](crash-after-undo-restores-the-upgrade.md) | Fixed |
 | 1 | [A file system that reports no size was taken for full](no-free-space-figure-deletes-earlier.md) | Fixed |
+| 1 | [A force that was never used took the job back weeks later](unused-force-takes-the-job-back.md) | Fixed |
 | 1 | [A former run's ruin took the name while the live run was slow](paused-run-lets-ruin-replace-file.md) | Fixed |
 | 1 | [A former run's worker that had been frozen passed for the newest, and its ruin took the name](frozen-leftover-passes-for-newest.md) | Fixed |
+| 1 | [A founder that was replaced during its restore still founded](replaced-founder-founds-after-its-restore.md) | Fixed |
+| 1 | [A holder that was stopped saved an old step, and exited with 0](stopped-holder-saves-a-stale-step.md) | Fixed |
+| 1 | [A holder with a slow clock never replaced the checkpoint](holders-checkpoints-never-take-over.md) | Fixed |
+| 1 | [A last save that failed left no rescue file](failed-last-save-leaves-no-rescue-file.md) | Fixed |
+| 1 | [A late `found` after a handover started a second run](late-found-starts-a-second-run.md) | Fixed |
 | 1 | [A list that an earlier run had left made `revoke` do nothing, with status 0](old-list-blocks-revocation.md) | Fixed |
 | 1 | [A lock on the checkpoint's folder hung every writer](locked-folder-hangs-pull.md) | Fixed |
+| 1 | [A new worker served the whole state to a revoked name](new-worker-serves-a-revoked-name.md) | Fixed |
 | 1 | [A notice during the repair after `recover` saved the rejected bytes as `FILE`](abandoned-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
 | 1 | [A notice that came just as a wait timed out hung that wait for ever](notice-at-a-timeout-hangs-the-wait.md) | Fixed |
 | 1 | [A notice that came while training waited for a `pull` ended with no checkpoint](notice-during-a-stay.md) | Fixed |
+| 1 | [A renewal switched a worker to another run's authority](renewal-switches-the-authority.md) | Fixed |
+| 1 | [A requeue restored an upgrade that had been undone](requeue-restores-the-undone-upgrade.md) | Fixed |
+| 1 | [A rescue file with NaN deleted the only sound one](ruined-rescue-file-deletes-the-sound-one.md) | Fixed |
+| 1 | [A restore by mistake displaced the real run's checkpoints](stray-restore-displaces-the-real-run.md) | Fixed |
 | 1 | [A run founded by mistake ended the real run's checkpoints](stray-run-ends-the-real-runs-checkpoints.md) | Fixed |
+| 1 | [A save beside a stuck writer was never restored](save-beside-a-stuck-writer-is-never-restored.md) | Fixed |
 | 1 | [A woken worker's save put a former, ruined run back in `FILE`](woken-worker-saves-former-run.md) | Fixed |
+| 1 | [A worker that raised, or whose sidecar died, took the last copy with it](last-worker-raises-without-a-rescue-file.md) | Fixed |
+| 1 | [A writer deleted the data of a checkpoint that had just been kept as `best.json`](copied-manifest-loses-its-data.md) | Fixed |
 | 1 | [After a refused repair, `save` wrote the rejected bytes as a step of the new run](refused-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
+| 1 | [An old file `found` started a second run beside live neighbors](leftover-found-starts-a-second-run.md) | Fixed |
+| 1 | [An old handover's copy was restored in place of an earlier or missing checkpoint](old-handover-copy-undoes-going-back.md) | Fixed |
 | 1 | [Fifteen seconds without threads end every member](thread-limit-ends-every-member.md) | Fixed |
+| 1 | [Going back in a bucket went too far](going-back-in-a-bucket-goes-too-far.md) | Fixed |
 | 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
+| 1 | [Lapsed certificates ended every survivor and holder, unsaved](expiry-ends-the-last-copies.md) | Fixed |
 | 1 | [One member's NaN in seeded state replaced a good file](seeded-nan-replaces-file.md) | Fixed |
 | 1 | [One of two tied copies became `FILE`, if that name was free](doubtful-copy-becomes-file.md) | Fixed |
 | 1 | [Over a quota, one `pull` deleted every earlier checkpoint and saved nothing](quota-deletes-all-earlier.md) | Fixed |
 | 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
 | 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
 | 1 | [Saves filled the disk with files that nothing might delete](small-disk-wedged-by-saves.md) | Fixed |
+| 1 | [The log advised a `recover` that dropped a later checkpoint](advised-recover-drops-a-later-checkpoint.md) | Fixed |
 | 1 | [The systemd unit deleted a worker's rescue file when the worker exited](unit-deletes-rescue-files.md) | Fixed |
 | 1 | [Under DiLoCo with a sampler, a standby could not save the run's last copy on its notice](diloco-standby-cannot-save-the-last-copy.md) | Fixed |
 | 1 | [Under DiLoCo, a notice in a repair whose donors had died ended with no checkpoint](notice-in-failed-repair-hangs-diloco.md) | Fixed |
 | 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
+| 1 | [Where deleting frees no room, failing pulls deleted all earlier checkpoints](failing-pulls-delete-the-history.md) | Fixed |
 | 1 | [With no `flock`, saves at the same moment overwrote the last confirmed checkpoint](lockless-saves-overwrite-the-confirmed.md) | Fixed |
+| 1 | [Without shared locks, two saves overwrote the last confirmed checkpoint](saves-with-local-locks-overwrite-the-confirmed.md) | Fixed |
 | 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
 | 1 | [`pull` deleted the last confirmed checkpoint, got no room, and saved nothing](confirmed-file-deleted-in-vain.md) | Fixed |
 | 1 | [`pull` overwrote a kept file through a link](link-replaces-named-file.md) | Fixed |
 | 1 | [`recover` split a run that came back while it waited for the answer](recover-acts-on-old-survey.md) | Fixed |
+| 1 | [`recover` took a live majority with expired certificates for dead](recover-takes-the-expired-for-dead.md) | Fixed |
 | 1 | [`recover` took restarted workers for survivors](recover-needs-the-restarted.md) | Fixed |
 | 1 | [`revoke` exited 0 after telling only a leftover of a former run](revoke-told-to-a-leftover.md) | Fixed |
 | 1 | [`revoke` neither told hidden members nor listed them](revocation-skips-hidden-members.md) | Fixed |
+| 1 | [`revoke` succeeded without telling the standbys of a revoked leader](revoke-misses-the-leaders-standbys.md) | Fixed |
+| 1 | [`take-over` counted used votes again](take-over-counts-used-votes-again.md) | Fixed |
+| 1 | [`take-over` erased a vote that had been sent](take-over-erases-a-vote.md) | Fixed |
+| 1 | [`take-over` missed a run that began while it asked its question](take-over-misses-a-run-begun-at-its-prompt.md) | Fixed |
+| 1 | [`train.py` accepted a checkpoint address that it could not save to](kept-manifest-as-checkpoint-loses-every-step.md) | Fixed |
 | 1 | [`worker.save` deleted files that `pull --keep` had been told to keep](save-deletes-kept-checkpoints.md) | Fixed |
 | 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
 | 2 | [A Replica that is founded again after empty steps begins an unrelated run](second-found-after-empty-steps.md) | Fixed |
@@ -272,14 +346,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
+| 2 | [A founder with no copy failed at each start, and all waited for it](founder-killed-while-saving-stops-all.md) | Fixed |
+| 2 | [A holder answered `/ready` in the middle of its pull](holder-is-ready-in-mid-pull.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
+| 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
+| 2 | [A pending handover replaced the state that the operator had gone back to](going-back-is-undone-by-a-handover.md) | Fixed |
+| 2 | [A power cut could take the name of a rescue file](rescue-files-name-is-not-synced.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
+| 2 | [A revoked worker's key could be certified under a new name](revoked-key-gets-a-new-name.md) | Fixed |
 | 2 | [A run could be founded from a partly restored state](failed-restore-leaves-a-usable-mixture.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Limit |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
@@ -290,13 +370,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
 | 2 | [A stray that never had the name ends a lone run's checkpoints](stray-that-never-had-the-file-wins.md) | Fixed |
+| 2 | [A worker that died before it wrote its note could not vote](restarted-worker-has-no-vote.md) | Fixed |
+| 2 | [A writer deleted moved data whose manifests had yet to arrive](slow-move-of-a-bucket-loses-its-data.md) | Fixed |
+| 2 | [After a move, six saves thinned out nearly all of the history](moved-bucket-loses-its-history.md) | Fixed |
+| 2 | [After going back, a requeue advised the state that was given up](requeue-after-going-back-advises-the-bad-state.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
+| 2 | [An unattended restart preferred NaN to a sound checkpoint](restart-prefers-a-nan-checkpoint.md) | Fixed |
+| 2 | [An undo was dropped if a program that always restores was up first](undo-loses-to-a-restoring-program.md) | Fixed |
 | 2 | [An unreadable `FILE` stopped every pull on a disk that was already full](unreadable-file-on-a-full-disk-saves-nothing.md) | Fixed |
 | 2 | [An unreadable `FILE` stopped every save on a disk of the advised size](unreadable-file-fills-the-advised-disk.md) | Fixed |
+| 2 | [An unrelated run took a bucket's folder while its checkpoint was being replaced](unrelated-run-takes-a-bucket-during-pruning.md) | Fixed |
 | 2 | [Any state took the name of a checkpoint that the writer was not allowed to read](unreadable-file-is-replaced.md) | Fixed |
 | 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
+| 2 | [During a DiLoCo worker's repair, the save began 25 s after SIGTERM](notice-waits-for-a-diloco-repair.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
+| 2 | [NaN replaced a damaged checkpoint](nan-takes-over-from-a-damaged-checkpoint.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
 | 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
 | 2 | [No checkpoint could be written on a file system without `flock`](no-locks-no-checkpoint.md) | Fixed |
@@ -307,52 +396,87 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
 | 2 | [One stall gave the timer to a former run's leftover, if that run had an older file](leftover-with-an-older-file-keeps-the-timer.md) | Fixed |
 | 2 | [One unreadable sector killed `restore` and every `pull`](bad-sector-kills-pull.md) | Fixed |
+| 2 | [Revoking a misspelt name succeeded](misspelt-revocation-succeeds.md) | Fixed |
+| 2 | [Stopping the last worker deleted its rescue file](stopping-the-last-worker-deletes-its-rescue-file.md) | Fixed |
+| 2 | [The Kubernetes recipe gave every pod all the keys, and names in a public domain](pods-share-all-keys.md) | Fixed |
+| 2 | [The URL that `save` had returned was deleted by another save of that step](saved-url-is-already-deleted.md) | Fixed |
+| 2 | [The next pull destroyed a whole draft that could not be renamed](next-pull-destroys-a-whole-draft.md) | Fixed |
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
 | 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
 | 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Limit |
+| 2 | [Where a folder cannot be synced, a handover ended the run and nobody saved](handover-needs-a-folder-sync.md) | Fixed |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Limit |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
 | 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
+| 2 | [Without a `handover_folder`, a crash just after going back can bring the later checkpoint back](crash-just-after-going-back.md) | Open |
 | 2 | [`pull` saved two unproven survivors' newer step, and not the one that the jurors held](unconfirmed-pair-displaces-the-jurors.md) | Fixed |
 | 2 | [`recover` passes over a survivor between two runs that holds the same step](recover-passes-over-an-equal-copy.md) | Fixed |
 | 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
 | 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
 | 2 | [`revoke oslo` reported success, and shut nobody out](bare-name-revokes-nobody.md) | Fixed |
+| 2 | [`revoke` does not know of a paused standby whose address it is not given](revoke-misses-a-silent-standby.md) | Open |
 | 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
+| 2 | [`scancel --full --signal=TERM` killed the workers unsaved](slurm-full-term-kills-workers-unsaved.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
+| 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
+| 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
+| 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
+| 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
+| 3 | [A handover replaced a worker's neighbors for life](handover-forgets-the-neighbors.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
 | 3 | [A machine that had missed the run after a handover blocked its restore](pending-note-blocks-a-restore.md) | Fixed |
-| 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Limit |
+| 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Fixed |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
+| 3 | [A provisional note blocked a restore after all had died in a drain](death-in-a-drain-blocks-the-restore.md) | Fixed |
+| 3 | [A recovery whose origin had died held up the next one](reservation-outlives-its-origin.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
+| 3 | [A rescue file was given up when the first disk refused it](rescue-gives-up-after-the-first-disk.md) | Fixed |
 | 3 | [A sidecar outlived a trainer that died during a shortage](sidecar-outlives-its-trainer.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
+| 3 | [A standby could use a live worker's certificate](standby-shares-a-certificate.md) | Fixed |
+| 3 | [A teacher's checkpoint of the same step became the run's ancestor](teachers-restore-steals-the-ancestry.md) | Fixed |
 | 3 | [A trainer that is restarted at once fails on its own port](restart-fails-on-its-own-port.md) | Fixed |
+| 3 | [A waiting machine ignored its renewed certificate](waiter-ignores-its-renewal.md) | Fixed |
+| 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
+| 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
+| 3 | [After an undo, the next handover never started its run](handover-after-an-undo-never-starts.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
+| 3 | [In a hidden partition, Slurm workers had no addresses](slurm-hidden-partition-has-no-addresses.md) | Fixed |
 | 3 | [No worker started with its standard input or output closed](closed-stdin-kills-the-sidecar.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [One writer's fast clock spoils the spacing of a bucket's earlier checkpoints](fast-clock-crowds-a-buckets-history.md) | Fixed |
+| 3 | [Storage that was away kept workers and holders out of a live run](storage-outage-keeps-workers-out.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Two newcomers hear of a stall only from each other, and `recover` calls the run alive](newcomers-hear-of-a-stall-only-from-each-other.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 3 | [With a limited `--export`, no Slurm worker started](slurm-export-none-starts-no-worker.md) | Fixed |
 | 3 | [With a standard stream closed, `doctor`, `pull` and a repairing worker aborted](closed-stdin-aborts-in-libuv.md) | Fixed |
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
+| 3 | [`follow` raised a bare `WorkerClosed` at a handover](follow-misses-the-handover.md) | Fixed |
 | 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 3 | [`status` says that training goes on when voters return that have been restarted](status-waits-for-restarted-voters.md) | Fixed |
+| 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
+| 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
+| 4 | [A killed worker's draft blocked a later handover](killed-handover-leaves-a-draft.md) | Fixed |
+| 4 | [A metrics port that was busy at the start was never served](busy-metrics-port-is-never-served.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
+| 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
+| 4 | [A worker that left by `interrupt` was listed as killed](interrupted-worker-is-listed-as-killed.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
+| 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
+| 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
@@ -361,17 +485,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 
 | rank | bug | status |
 | --- | --- | --- |
+| 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
+| 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
 | 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
+| 1 | [A held batch excused a spike on the worker that checked it](held-batch-excuses-another-spike.md) | Fixed |
+| 1 | [A held worker dropped the first batch of its next lease](held-worker-drops-its-next-batch.md) | Fixed |
+| 1 | [A held-back worker vouched for itself, got sound samples skipped, and kept the last batch](held-worker-is-believed.md) | Fixed |
 | 1 | [A joiner wound a list of schedulers one after the other](scheduler-list-wound-apart.md) | Fixed |
+| 1 | [A learning rate that was a tensor went below zero](tensor-rate-goes-negative.md) | Fixed |
 | 1 | [A lone worker's standby died on the same sample as soon as it was recovered](fatal-sample-takes-the-standby.md) | Fixed |
 | 1 | [A loss or a weight from numpy ended every DiLoCo worker](numpy-loss-ends-the-run.md) | Fixed |
+| 1 | [A model of 16 bits offered its own rounding as progress, and lost an offer's](narrow-model-offers-its-rounding.md) | Fixed |
+| 1 | [A new rate on a spent schedule went negative](restore-makes-the-rate-negative.md) | Fixed |
 | 1 | [A program's own note could put its batch back](own-note-repeats-samples.md) | Fixed |
 | 1 | [A reset inner optimizer was not a new one](fresh-optimizer.md) | Fixed |
 | 1 | [A roll-back in one process kept the later rate and moments](rollback-keeps-later-rate.md) | Fixed |
 | 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
 | 1 | [A sample that stalled its trainer and then killed it ended every worker](stalling-sample-ends-every-worker.md) | Fixed |
 | 1 | [A wild worker ruined the model as soon as it was left alone](held-worker-is-released-when-alone.md) | Fixed |
+| 1 | [A worker that started during an outage gave up sound samples](newcomer-skips-data-in-an-outage.md) | Fixed |
 | 1 | [After a pause, two workers with a too low rate threw out the three sound ones](low-minority-throws-out-the-sound.md) | Fixed |
 | 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
 | 1 | [An inner optimizer's master weights undid every sync](master-weights-undo-every-sync.md) | Fixed |
@@ -379,7 +512,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Master weights in one flat vector undid every sync](flat-master-weights-undo-every-sync.md) | Fixed |
 | 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
 | 1 | [One sample ended a pair of workers after every restore](fatal-sample-outlasts-checkpoints.md) | Fixed |
+| 1 | [One spike and one wrong rate made a majority](spike-releases-a-wild-worker.md) | Fixed |
 | 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Fixed |
+| 1 | [Streaming added each sync twice to weights that share their memory](streaming-shifts-shared-weights-twice.md) | Fixed |
 | 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
 | 1 | [The guard against wild offers threw away samples that train a rarely used part](rare-rows-are-held-back.md) | Fixed |
 | 1 | [The last member's note about a fatal batch ended a worker that had just joined it](last-word-kills-the-joiner.md) | Fixed |
@@ -388,6 +523,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [The last worker was dealt a fatal batch before the other's farewell arrived](farewell-comes-after-the-batch.md) | Fixed |
 | 1 | [The manual's last line loaded nothing into a compiled model, or one in DDP](synced-weights-not-loaded.md) | Fixed |
 | 1 | [The names of `checkpoint_wrapper` got into the state and its checkpoints](checkpoint-wrapper-names.md) | Fixed |
+| 1 | [The quantized sum erased a lighter worker's share](sum-rounds-the-lighter-worker-away.md) | Fixed |
 | 1 | [Three workers that left in good order got sound samples banned](three-leaves-ban-sound-samples.md) | Fixed |
 | 1 | [Two departures left a DiLoCo group without batches for twenty rounds](two-leaves-idle-the-group.md) | Fixed |
 | 1 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Fixed |
@@ -396,43 +532,59 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
+| 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
+| 2 | [A `LambdaLR`'s new function is one step late if it reads an object](new-function-is-one-step-late.md) | Open |
 | 2 | [A `collate_fn` that drops unreadable samples hid an outage, and sound samples were given up](dropping-collate-hides-an-outage.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
 | 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Fixed |
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
-| 2 | [A faulty worker's first offer can pass after a handover](first-wild-offer-passes-after-a-handover.md) | Open |
+| 2 | [A drain's empty commits, and those at the data's end, moved the schedule](idle-commits-move-the-schedule.md) | Fixed |
 | 2 | [A few deaths near an epoch's end stalled every streaming trainer](deaths-stall-the-sampler.md) | Fixed |
 | 2 | [A founder's far too high rate counted in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Fixed |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
+| 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
+| 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Open |
+| 2 | [A new function in a `MultiplicativeLR` went on from the old one's rate](new-function-is-not-replayed.md) | Fixed |
+| 2 | [A new rate for one group undid a plateau's reductions in all](new-rate-undoes-a-plateau.md) | Fixed |
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
+| 2 | [A new rate restarted a schedule that counts its own steps](new-rate-restarts-the-schedule.md) | Fixed |
+| 2 | [A new schedule was played through the steps in which nobody had a batch](new-schedule-counts-empty-steps.md) | Fixed |
 | 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
 | 2 | [A patient `Lookahead` was taken for a reference, and a joiner's random start entered the model](patient-lookahead-taken-for-a-reference.md) | Fixed |
 | 2 | [A paused streaming trainer whose lease had ended founded again with steps that were dealt twice](paused-founder-counts-samples-twice.md) | Fixed |
 | 2 | [A reference that only the optimizer's `__init__` makes moved with the model](reference-made-at-once-moves-with-the-model.md) | Fixed |
 | 2 | [A reference whose pull had a warm-up moved with the model](late-reference-moves-with-the-model.md) | Fixed |
+| 2 | [A reset left an inner optimizer's attributes as they were](reset-optimizer-keeps-its-attributes.md) | Fixed |
 | 2 | [A reset of the inner optimizer kept a rate that the optimizer had adapted](reset-keeps-an-adapted-rate.md) | Fixed |
 | 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Fixed |
 | 2 | [A restore did not compare an `extra` object that had other keys than it saved](restore-skips-object-with-other-keys.md) | Fixed |
 | 2 | [A restore guessed which new settings reach an added parameter group](restore-guesses-for-added-groups.md) | Fixed |
 | 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Fixed |
 | 2 | [A restore left sound samples out of some parts, and `skipped` did not count them](spared-after-report-is-lost-uncounted.md) | Fixed |
+| 2 | [A restore or a handover to other parts counted samples twice](other-parts-count-samples-twice.md) | Fixed |
 | 2 | [A restore set the reference of an optimizer that had stepped before to 0](reset-zeroes-a-used-optimizers-reference.md) | Fixed |
 | 2 | [A restore with a new rate decayed an added group twice](restore-decays-added-group-twice.md) | Fixed |
 | 2 | [A sample that took 2 s longer than the rest was never used, and never counted](slow-sample-is-never-used.md) | Fixed |
+| 2 | [A schedule in `extra` undid a new rate](extra-schedule-undoes-a-new-rate.md) | Fixed |
+| 2 | [A schedule that had been stepped before the run stood still](stepped-schedule-stands-still.md) | Fixed |
 | 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
 | 2 | [A second `found` in one process trained a round's samples twice](founding-again-trains-samples-twice.md) | Fixed |
 | 2 | [A second `found` under streaming dropped a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Fixed |
+| 2 | [A second adapter counted the last round's batches twice](second-adapter-counts-batches-twice.md) | Fixed |
+| 2 | [A spike's rounding error outlasted its clipping](quantized-spike-outlasts-its-clipping.md) | Fixed |
+| 2 | [A stage under Replica never got the batches that a DiLoCo had leased](next-stage-forgets-leased-batches.md) | Fixed |
 | 2 | [A streaming `join` returns with a flipped bit that it has already found](join-returns-before-a-known-repair.md) | Fixed |
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
+| 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Open |
 | 2 | [A worker that trained inside an `except` clause got a sound batch given up when it left](handled-exception-bans-a-sound-batch.md) | Fixed |
 | 2 | [A worker that was held back still moved a quiet part more than all the others](weights-move-too-far-beside-a-held-worker.md) | Fixed |
 | 2 | [A worker whose gradients were wild at the group's rate was not held back](wild-gradients-pass.md) | Fixed |
@@ -441,19 +593,25 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A wrong rate passed in a parameter group that did not have the highest](wrong-rate-in-a-lower-group.md) | Fixed |
 | 2 | [After a SIGTERM that the program had survived, any later stall ended `batches`](answered-notice-ends-batches-at-a-later-stall.md) | Fixed |
 | 2 | [After a notice that was survived, the next did not reach the other ranks](second-notice-stays-with-one-rank.md) | Fixed |
+| 2 | [After a restore with other `inner_steps`, their multiples lay in mid-round](new-round-length-ends-mid-round.md) | Fixed |
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
+| 2 | [After a second `found` in one process, the DiLoCos saved only beside the checkpoint](second-found-never-takes-the-checkpoint.md) | Fixed |
 | 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
 | 2 | [After an error in the middle of an optimizer's step, no worker can save](half-a-step-cannot-be-saved.md) | Limit |
 | 2 | [An empty joiner's `Lookahead` pulled the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Fixed |
 | 2 | [An empty joiner's `Lookahead` still shrank the model if a parameter had no gradient](empty-joiner-with-an-unused-parameter.md) | Fixed |
 | 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Limit |
+| 2 | [An inner optimizer that hides the weights undid each sync in silence](own-ftrl-undoes-every-sync.md) | Fixed |
 | 2 | [An inner optimizer that takes its reference when it is made decays towards a joiner's random start](joiner-decays-towards-its-random-start.md) | Fixed |
 | 2 | [An inner optimizer's statistics were refused as copies of the weights](statistics-are-refused-as-copies-of-the-weights.md) | Fixed |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
 | 2 | [An outage cost sound samples, if `collate_fn` dropped unreadable ones and needed pairs](one-probe-hides-an-outage-in-pairs.md) | Fixed |
 | 2 | [An outage costs sound samples, if `collate_fn` drops unreadable ones and needs at least two](dropping-collate-that-needs-two-hides-an-outage.md) | Fixed |
+| 2 | [An outage of one server, or behind a slow cache, cost sound samples](small-or-slow-outage-skips-data.md) | Fixed |
+| 2 | [An outer setting that was taken out of the program stayed in force](removed-outer-setting-stays.md) | Fixed |
 | 2 | [Beside large masks, streaming gave and saved buffers as they were at the start](masks-starve-the-other-buffers.md) | Fixed |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
+| 2 | [Concatenated notes blamed only the last sample](joined-notes-overwrite-each-other.md) | Fixed |
 | 2 | [Each sync moved the reference of a wrapper whose rate the trial did not reach](reference-moves-if-the-trial-misses-the-rate.md) | Fixed |
 | 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
@@ -461,11 +619,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
+| 2 | [One bad sample made a short outage last five minutes, and hid the next](bad-sample-prolongs-an-outage.md) | Fixed |
 | 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
 | 2 | [One unreadable sample of a slow data set got its workers dropped](probes-get-the-worker-dropped.md) | Fixed |
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Fixed |
 | 2 | [One wild or huge buffer kept the others from training](wild-buffer-freezes-the-others.md) | Fixed |
 | 2 | [One worker's too low rate was forced on a sound replacement](low-rate-survivor-holds-back-the-sound.md) | Fixed |
+| 2 | [Plain DiLoCo counted a slow worker's samples for a fraction](plain-diloco-discounts-a-slow-workers-samples.md) | Fixed |
 | 2 | [Quantizing made untrained weights drift in one direction](untrained-weights-drift.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
@@ -473,7 +633,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Fixed |
 | 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Fixed |
 | 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
+| 2 | [Steps without a gradient got sound samples skipped](idle-steps-get-samples-skipped.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
+| 2 | [The first few failures of a small outage can pass for bad samples](first-failures-of-an-outage.md) | Open |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
@@ -491,6 +653,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
 | 2 | [When most streaming workers had no gradients, the others were held back](idle-majority-silences-the-trainers.md) | Fixed |
 | 2 | [Wild offers were not held back under plain `DiLoCo`, in a pair, or at first](first-wild-offers-pass.md) | Fixed |
+| 2 | [With fewer buffer values than parts, one wild worker froze them all](wild-buffer-freezes-a-few-buffers.md) | Fixed |
 | 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Without a sampler, a rare sample was lost with its worker's round](outsized-round-lost-without-a-sampler.md) | Fixed |
@@ -502,6 +665,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`betas` stayed where `CyclicLR` had left them once it was replaced](betas-stay-after-cyclic.md) | Fixed |
 | 3 | [A DiLoCo run whose trainers all hung looked healthy](hung-diloco-run-looks-healthy.md) | Fixed |
 | 3 | [A DiLoCo worker that had missed a round crashed if its loop called `unscale_`](paused-worker-cannot-unscale.md) | Fixed |
+| 3 | [A buffer that resizes itself crashed the first forward pass under DiLoCo](resizing-buffer-crashes-under-diloco.md) | Fixed |
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
 | 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
@@ -513,6 +677,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A loader's processes kept a second copy of the synced weights](loader-doubles-the-synced-state.md) | Fixed |
 | 3 | [A member that lagged kept its batches while all others idled](lagging-member-keeps-its-batches.md) | Fixed |
 | 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
+| 3 | [A new batch size came late, or left batches of one sample](restore-cuts-batches-into-scraps.md) | Fixed |
 | 3 | [A replacement's work counted in no sync for up to 64 steps](replacement-idle-for-half-a-round.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
@@ -529,6 +694,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
 | 3 | [An optimizer that checks the values it loads could never join](validating-load-fails-every-join.md) | Fixed |
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
+| 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Fixed |
@@ -542,11 +708,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 3 | [`save` ended a streaming worker that could have been repaired](save-ends-a-worker-that-could-be-repaired.md) | Fixed |
-| 4 | [A sound streaming worker is named as held back](sound-worker-is-named-as-held-back.md) | Open |
+| 4 | [A sound streaming worker was named as held back](sound-worker-is-named-as-held-back.md) | Fixed |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
+| 4 | [After a restore with a new batch size, streaming's last round comes in short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
@@ -557,6 +724,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
+| 4 | [Work counts for more when a worker misses a sync](missed-sync-counts-for-more.md) | Open |
 
 ## Connectors
 
@@ -572,6 +740,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
 | 1 | [A paused writer woke, and deleted the run's last checkpoint](paused-writer-deletes-newer.md) | Fixed |
 | 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
+| 1 | [A resume with another `size` trained at a rate of 0](resized-resume-trains-at-rate-zero.md) | Fixed |
 | 1 | [A resume with another number of workers ran past its schedule, or short of it](resume-with-more-workers.md) | Fixed |
 | 1 | [A schedule-free run was exported at its training point](export-of-schedule-free-run.md) | Fixed |
 | 1 | [A second `fit` after a reset of the epochs trained nothing](lightning-fit-after-reset-trains-nothing.md) | Fixed |
@@ -587,6 +756,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Replacements ended a `Trainer` run early, on every worker](joiners-first-evaluation-stops-the-run.md) | Fixed |
 | 1 | [The checkpoint for a preemption could not be resumed](trainer-preemption-checkpoint.md) | Fixed |
 | 1 | [The export of a module that holds a model posed as that model](export-of-wrapper-with-config.md) | Fixed |
+| 1 | [The workers that began a run kept their own callbacks' states](first-joiners-keep-their-own-average.md) | Fixed |
 | 1 | [The writer died during the last evaluation, and nobody saved the model](writer-dies-and-nobody-saves.md) | Fixed |
 | 1 | [Two writers on slow storage deleted each other's checkpoints](final-checkpoint-rotated-away.md) | Fixed |
 | 1 | [With val_check_interval, Lightning never validated or saved the end of the run](lightning-final-model-not-saved.md) | Fixed |
@@ -617,22 +787,30 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A hook's backup of a large or hidden folder was a link to the live one](renamed-large-folder-is-overwritten.md) | Fixed |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
+| 2 | [A joiner lacked a state that hooks put in the checkpoint](checkpoint-hooks-state-is-not-shared.md) | Fixed |
+| 2 | [A joiner lacked the state of a subclass of the tool's own callback](subclass-state-is-not-shared.md) | Fixed |
+| 2 | [A joiner lacked the values that a callback converts for JSON](converted-callback-state-is-not-shared.md) | Fixed |
 | 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
+| 2 | [A key that was not text kept a whole state from joiners](enum-key-hides-a-state.md) | Fixed |
 | 2 | [A kill during a save destroyed a folder that a hook had only renamed](killed-writer-loses-renamed-folder.md) | Fixed |
 | 2 | [A kill in a subclass's own part of `_save_checkpoint` leaves a part or a mix that is resumed from](subclass-saves-outside-the-mark.md) | Fixed |
+| 2 | [A limit of steps that was never reached slowed the schedule](unreached-step-limit-slows-the-schedule.md) | Fixed |
 | 2 | [A loader that reorders its batches, or changes in a later epoch, passed its trial](loaders-own-order-ignored-again.md) | Fixed |
 | 2 | [A loader that tells its collator the epoch passed its trial](loader-sets-its-collator-unseen.md) | Fixed |
 | 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Fixed |
 | 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
 | 2 | [A log whose name began with `checkpoint-` was replaced by its last line](trainer-replaces-checkpoint-named-log.md) | Fixed |
+| 2 | [A nested clock kept the values beside it from joiners](nested-clock-hides-a-state.md) | Fixed |
 | 2 | [A new run could resume from the spare of a checkpoint that its user had deleted](deleted-checkpoint-comes-back.md) | Fixed |
 | 2 | [A parameter that is not reached through its module is validated without its average](listed-parameter-misses-its-average.md) | Fixed |
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
 | 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Fixed |
 | 2 | [A resume loaded a new file of a killed save](new-file-of-a-killed-save-is-loaded.md) | Fixed |
+| 2 | [A resume ran an epoch's hooks once too often, or too seldom](lightning-resume-miscounts-epoch-hooks.md) | Fixed |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
+| 2 | [A sampler's own order in a later epoch was ignored](samplers-later-order-is-ignored.md) | Fixed |
 | 2 | [A save could overlook another writer, and stamp a mix or go on with no copy](unseen-writer-mixes-a-checkpoint.md) | Fixed |
 | 2 | [A save over a checkpoint could delete weights that no save had written](unlisted-weights-are-lost-beside-a-kill.md) | Fixed |
 | 2 | [A save that a subclass skipped made an earlier run's checkpoint this run's](skipped-save-above-restamps.md) | Fixed |
@@ -641,7 +819,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
 | 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
 | 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
+| 2 | [A short cooldown was lost at a resume with more steps](short-cooldown-is-lost-at-a-resume.md) | Fixed |
 | 2 | [A slow writer forgot its best metric, and overwrote its best checkpoint](slow-writer-forgets-its-best.md) | Fixed |
+| 2 | [A stage after an early stop trained on a third of its data](stage-after-an-early-stop-skips-data.md) | Fixed |
+| 2 | [A stopped epoch was missing from the saved average](stopped-epoch-is-missing-from-the-average.md) | Fixed |
+| 2 | [A subclass's own `training_step` got empty batches](own-training-step-gets-empty-batches.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
 | 2 | [A worker that was late over an epoch's end forgot its best metric](late-worker-forgets-its-best.md) | Fixed |
 | 2 | [A writer that was paused replaced a log beside the checkpoints with its last line](paused-writer-replaces-appended-file.md) | Fixed |
@@ -653,6 +835,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
+| 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
 | 2 | [An unfinished folder was taken for the best, and the whole best was deleted](killed-writer-costs-the-best-checkpoint.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
@@ -662,6 +845,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [One optimizer's step also moved those that the loop did not step](accelerate-steps-every-optimizer.md) | Fixed |
 | 2 | [Reseeding the joiners made workers disagree on the data](reseeded-joiners-shuffle-apart.md) | Fixed |
 | 2 | [Saving code that kept its newest exports by their times deleted new ones](rotation-by-time-deletes-new-exports.md) | Fixed |
+| 2 | [The founder's death in the first step ended every other worker](founders-death-refuses-the-first-joiners.md) | Fixed |
 | 2 | [The group applied a gradient that Lightning's `optimizer_step` had rejected](lightning-applies-a-rejected-gradient.md) | Fixed |
 | 2 | [The group's average was not Lightning's for a gated hook, or an epoch that was cut short](lightning-average-differs.md) | Fixed |
 | 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
@@ -691,6 +875,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A `save_model` that did not call its parent's left an unfinished folder with no mark](own-save-model-leaves-no-mark.md) | Fixed |
 | 3 | [A checkpoint that is copied without its file times can be read without the files that were added after its save](copied-checkpoint-is-read-without-added-files.md) | Fixed |
 | 3 | [A copy of a checkpoint that a lower class makes during the save cannot be resumed](copy-made-inside-a-save-cannot-be-resumed.md) | Fixed |
+| 3 | [A data set that gives whole batches ended every worker](batched-data-set-ends-every-worker.md) | Fixed |
 | 3 | [A hook of Accelerate cannot delete a large or hidden folder beside the checkpoint](hook-cannot-delete-a-large-folder.md) | Fixed |
 | 3 | [A last checkpoint that a `Trainer` subclass renames is written again](renamed-checkpoint-is-written-twice.md) | Fixed |
 | 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Fixed |
@@ -714,6 +899,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
 | 3 | [Three Accelerate loops that 028297a trained rightly were refused](sound-accelerate-loops-are-refused.md) | Fixed |
 | 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Fixed |
+| 3 | [With shared callback state, one hung trainer stops the group for ten minutes](hung-trainer-stops-shared-callbacks.md) | Open |
 | 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
 | 3 | [`auto_find_batch_size` ended in a bare error](trainer-finds-batch-size.md) | Fixed |
 | 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
@@ -725,6 +911,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Fixed |
 | 4 | [A writer that is taken for dead just after it has made its claim raises `FileNotFoundError`](writer-taken-for-dead-as-it-claims-raises.md) | Fixed |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Fixed |
+| 4 | [Lightning's order followed only `seed_everything`](lightning-order-ignores-seed.md) | Fixed |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
 | 4 | [Under Lightning, draws in the hooks after a step differed by worker](lightning-draws-apart-between-steps.md) | Fixed |
 | 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
@@ -743,6 +930,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
 | 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
 | 3 | [A hung standby could keep a joiner's orders for good](hung-standby-keeps-its-orders.md) | Fixed |
+| 3 | [A proposer whose link crawled held up a run of small updates, and was not named](slow-proposer-of-small-updates.md) | Fixed |
 | 3 | [A tuned port keeps the old gateway if its follower was killed](killed-follower-leaves-a-stale-copy.md) | Open |
 | 3 | [A tuned port kept the old gateway](tuned-port-keeps-old-gateway.md) | Fixed |
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
@@ -764,7 +952,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
 | 4 | [A peer that once measured as very slow is not used again](misread-peer-is-not-used-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
-| 4 | [A proposer whose link crawls holds up a run of small updates, and is not named](slow-proposer-of-small-updates.md) | Open |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
 | 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
