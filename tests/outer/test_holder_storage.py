@@ -31,7 +31,6 @@ def run(tmp_path):
 def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypatch, has_room):
     if not has_room:
         monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 62)
-        monkeypatch.setattr(launcher, "_NEARLY", 0.001)  # Of 256 MiB, which would take minutes.
     monkeypatch.setattr(upload, "REQUESTS", 2)  # The state is then larger than a writer's buffers.
     monkeypatch.setattr(captures, "_BUFFER_BYTES", 1 << 16)
     founder, stalled, back = run.trainer("w0"), threading.Event(), threading.Event()
@@ -47,6 +46,7 @@ def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypat
         try:
             assert stalled.wait(60)
             step = holder.step
+            monkeypatch.setattr(launcher, "_NEARLY", 0.0)  # All 256 MiB would take minutes.
             founder.train()
             eventually(lambda: holder.step > step + 4)
         finally:
