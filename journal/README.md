@@ -146,6 +146,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 
 ## Testing and measuring
 
+- [What the fixes since 22d16f27 cost the real job](cost-since-22d16f27.md)
 - [The simulator](simulator.md)
 - [The production pull in the simulator](simulated-pulls.md)
 - [A check written from the documents alone](independent-check.md)

@@ -117,6 +117,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable fetched every byte three times](inseparable-apply-pulls-three-times.md) | Fixed |
+| 4 | [A member that stood aside was still out 30 s after its link had mended](mended-link-keeps-a-member-aside.md) | Fixed |
 | 4 | [A newcomer reported a stall when steps took 30 s](newcomer-calls-a-slow-run-stalled.md) | Fixed |
 | 4 | [A newcomer that everybody can dial waited 2.5 s for its rank](dialable-newcomer-waits-for-knocks.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
@@ -372,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A stray that never had the name ends a lone run's checkpoints](stray-that-never-had-the-file-wins.md) | Fixed |
 | 2 | [A worker that died before it wrote its note could not vote](restarted-worker-has-no-vote.md) | Fixed |
 | 2 | [A writer deleted moved data whose manifests had yet to arrive](slow-move-of-a-bucket-loses-its-data.md) | Fixed |
+| 2 | [A writer that wakes at its rename makes an earlier step current](woken-writer-takes-the-name.md) | Open |
 | 2 | [After a move, six saves thinned out nearly all of the history](moved-bucket-loses-its-history.md) | Fixed |
 | 2 | [After going back, a requeue advised the state that was given up](requeue-after-going-back-advises-the-bad-state.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
@@ -407,6 +409,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Where a folder cannot be synced, a handover ended the run and nobody saved](handover-needs-a-folder-sync.md) | Fixed |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Limit |
+| 2 | [With room for two files, the next pull still writes into a whole draft](whole-draft-goes-with-room-for-two.md) | Open |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
 | 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
 | 2 | [Without a `handover_folder`, a crash just after going back can bring the later checkpoint back](crash-just-after-going-back.md) | Open |
@@ -630,6 +633,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
+| 2 | [Samples count twice if a program edits its weights between two adapters, beside an unused parameter](edited-stage-counts-twice.md) | Open |
 | 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Fixed |
 | 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Fixed |
 | 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
@@ -686,6 +690,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A run that was restored with fewer epochs could never end](fewer-epochs-never-end.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
+| 3 | [A sound hand-written optimizer can be refused in mid-run as undoing the syncs](sound-sgd-is-refused.md) | Open |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
@@ -891,6 +896,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Another program may read a part or a mix of a checkpoint that the program's own code helps to write](in-place-save-shows-a-mix.md) | Fixed |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
+| 3 | [Hooks of `save_state` that need a real checkpoint get the joiner refused](save-hooks-refuse-the-joiner.md) | Open |
 | 3 | [In a checkpoint, a subclass's `save_model` returns `None`](save-model-returns-nothing-in-a-checkpoint.md) | Fixed |
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |

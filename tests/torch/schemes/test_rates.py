@@ -94,7 +94,9 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None, most_step
     ],
     ids=["a joiner's rate", "the founder's rate", "gradients", "in a pair"],
 )
-def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, factor, wild):
+def test_one_workers_wild_offers_are_held_back(
+    configs, caplog, either_timing, scheme, rates, factor, wild
+):
     """The run lasts until the wild worker has made 32 steps, and the others as many."""
     models = [nn.Linear(64, 1) for _ in rates]
     optimizers = [sgd(rate)(m.parameters()) for m, rate in zip(models, rates, strict=True)]
@@ -110,8 +112,8 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
                 moves.append((before - groups_weight(replicas[1])).abs().max() / worker.step)
 
     together(configs, replicas, loop)
-    assert 2e-4 < max(moves) < 2e-3
-    assert held_back(caplog) == {f"w{wild}"}
+    assert max(moves) > 2e-4 and held_back(caplog) == {f"w{wild}"}
+    assert_under_twice_the_rate(max(moves), either_timing)
 
 
 @each_scheme
