@@ -220,6 +220,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
+| 3 | [A joiner whose links cannot keep up is sometimes refused only after 90 s or more](slow-links-are-refused-late.md) | Open |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
 | 3 | [A pair stops when different parts of a small state flip in each](pair-with-two-flips-stops.md) | Open |
