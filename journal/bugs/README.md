@@ -62,6 +62,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A small region on more machines held most of the votes](small-region-holds-the-majority.md) | Fixed |
 | 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Limit |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
+| 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Open |
 | 2 | [While a founding waited for latecomers, only the founder voted](founder-votes-alone-while-it-waits.md) | Fixed |
 | 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Limit |
 | 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
@@ -470,6 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A killed worker's draft blocked a later handover](killed-handover-leaves-a-draft.md) | Fixed |
+| 4 | [A lone worker that ends with an error can leave two rescue files](failed-worker-leaves-two-rescue-files.md) | Open |
 | 4 | [A metrics port that was busy at the start was never served](busy-metrics-port-is-never-served.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
