@@ -9,14 +9,21 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.checkpoint import file_store, history, writers
+from swarmfill.checkpoint import file_format, file_store, history, writers
+from swarmfill.checkpoint.draft import Draft
+from swarmfill.checkpoint.file_format import Contents
+from swarmfill.checkpoint.retention import Rivalry
+from swarmfill.net import files
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import root_of
 from tests.checkpoint.buckets import save, state_of
 from tests.checkpoint.donors import donor as donor
 from tests.checkpoint.donors import noise
-from tests.checkpoint.folders import ALONE, Shelf, limit, steps_in
+from tests.checkpoint.folders import ALONE, Shelf, limit, refuse, run_id, steps_in
 
 
 def fail(code):
@@ -147,3 +154,88 @@ def test_files_that_are_copied_without_their_dates_keep_their_ages(tmp_path, mon
     monkeypatch.setattr(history, "by_worth", lambda given: ages_s.extend(given) or [])
     save(tmp_path / "file", "x", 3)
     assert len(ages_s) == 2 and min(ages_s) > 86000
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+@pytest.mark.parametrize(("woken", "other"), [(2, 3), (3, 2)])
+def test_a_writer_that_wakes_at_its_rename_leaves_the_later_step_current(
+    tmp_path, monkeypatch, woken, other, has_links
+):
+    def frozen_first(draft, path):
+        if path == file:
+            monkeypatch.setattr(files, call, rename)
+            monkeypatch.setattr(writers, "TURN_S", 0.1)
+            save(file, "x", other)
+        return rename(draft, path)
+
+    save(file := tmp_path / "file", "x", 1)
+    if not has_links:
+        monkeypatch.setattr(Path, "hardlink_to", refuse)
+        monkeypatch.setattr(shutil, "copyfile", refuse)
+    rename = getattr(files, call := "publish" if has_links else "exchange")
+    monkeypatch.setattr(files, call, frozen_first)
+    save(file, "x", woken)
+    assert (swarmfill.restore(state_of(0), file), steps_in(tmp_path)) == (3, [1, 2, 3])
+
+
+def test_a_writer_that_is_frozen_in_both_turns_costs_under_half_a_notice(tmp_path, monkeypatch):
+    waits_s = []
+    clock = SimpleNamespace(monotonic=lambda: sum(waits_s), time=time.time, sleep=waits_s.append)
+    with writers.turn(file := tmp_path / "file"), writers.turn(file, ".renaming"):
+        monkeypatch.setattr(writers, "time", clock)
+        assert save(file, "x", 1).path == file
+    assert sum(waits_s) < 15
+
+
+def pull_into(path, step, doubt="", run="x"):
+    """As a pull does, of a run that answers."""
+    capture = Tree({"w": np.zeros(1 << 17)}).capture()
+    with contextlib.closing(Draft(path, resume=False)) as draft:
+        draft.rivalry = Rivalry(run_id(run))
+        draft.load(description := capture.describe())
+        draft.publish(Contents(description, step, run_id(run), root_of(capture)), doubt=doubt)
+
+
+@pytest.fixture
+def unrenamed(tmp_path, monkeypatch):
+    """Leaves step 1 in the file and step 2 in a whole draft, with room for no third."""
+
+    def prepare(doubt=""):
+        pull_into(file := tmp_path / "file", 1)
+        with monkeypatch.context() as patch, pytest.raises(swarmfill.SwarmfillError, match="whole"):
+            patch.setattr(Path, "replace", fail(errno.EIO))
+            pull_into(file, 2, doubt)
+        limit(monkeypatch, tmp_path, 2.5)
+        return file
+
+    return prepare
+
+
+@pytest.mark.parametrize("is_pull", [True, False])
+def test_with_room_for_two_a_writer_that_fails_leaves_the_last_ones_whole_draft(
+    unrenamed, monkeypatch, is_pull
+):
+    file, state = unrenamed(), {"w": np.zeros(1 << 17)}
+    monkeypatch.setattr(file_store, "write_at", fail(errno.EIO))
+    monkeypatch.setattr(file_format, "write", fail(errno.EIO))
+    with pytest.raises(swarmfill.SwarmfillError, match="Input/output"):
+        pull_into(file, 3) if is_pull else save(file, "x", 3, state=state)
+    assert swarmfill.restore(state, file) == 2
+
+
+def test_with_room_for_two_a_killed_savers_whole_draft_stops_no_pull(unrenamed):
+    file = unrenamed()
+    Path(f"{file}.partial").rename(f"{file}.partial.{'a' * 12}")
+    pull_into(file, 3)
+    assert steps_in(file.parent) == [2, 3]
+
+
+@pytest.mark.parametrize(("doubt", "run"), [("it is tied", "x"), ("", "y")])
+def test_a_draft_that_was_doubted_or_passed_over_does_not_take_the_name(
+    unrenamed, monkeypatch, doubt, run
+):
+    file = unrenamed(doubt)
+    monkeypatch.setattr(file_store, "write_at", fail(errno.EIO))
+    with pytest.raises(swarmfill.SwarmfillError, match="Input/output"):
+        pull_into(file, 3, run=run)
+    assert swarmfill.restore({"w": np.zeros(1 << 17)}, file) == 1

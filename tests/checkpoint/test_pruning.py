@@ -7,6 +7,7 @@ import threading
 
 import pytest
 
+import swarmfill
 from swarmfill.checkpoint import history
 from swarmfill.checkpoint.bucket import catalog, draft, origin, pruning
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
@@ -15,6 +16,7 @@ from swarmfill.net import forks
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.checkpoint.buckets import save
+from tests.cli.site import eventually
 
 DAY_S = 86400
 
@@ -51,6 +53,47 @@ def test_data_that_is_moved_a_day_ahead_of_its_manifest_stays(bucket, a_day_late
     copy(bucket, manifest, f"new/{manifest}")
     assert bucket.restored(f"{bucket.url}/new/{manifest}") == 1
     assert identity in caplog.text
+
+
+@pytest.fixture
+def moved(bucket):
+    """Step 2 was saved between the copying of the data and that of the manifests."""
+    bucket.save("x", 1)
+    for key in itertools.chain(*bucket.data().values()):
+        copy(bucket, key, f"new/{key}")
+    bucket.save("x", 2)
+    for key in bucket.manifests():
+        copy(bucket, key, f"new/{key}")
+    return f"{bucket.url}/new"
+
+
+def test_a_folder_that_was_moved_beside_its_writer_restores_and_is_saved_on(bucket, moved, caplog):
+    assert bucket.restored(moved) == 1
+    assert "To go on from step 2, copy data/ again" in caplog.text
+    assert save(moved, "y", 3).path == moved and bucket.restored(moved) == 3
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_a_folder_whose_data_is_still_coming_is_refused(bucket, moved, step):
+    def is_copied_later():
+        copy(bucket, key, f"new/{key}")
+        data = bucket.objects.list(f"new/data/{identity}").objects.values()
+        manifests = bucket.objects.list("new").objects.values()
+        return max(x.written_at_s for x in data) > max(x.written_at_s for x in manifests)
+
+    identity = bucket.manifests()[step - 1].removesuffix(".json")[-32:]
+    key = origin.key_of(identity)
+    eventually(is_copied_later)
+    with pytest.raises(swarmfill.ConfigError, match="is missing"):
+        bucket.restored(moved)
+
+
+def test_a_folder_that_has_lost_all_of_its_last_checkpoints_data_is_refused(bucket):
+    for step in 1, 2:
+        bucket.save("x", step)
+    bucket.objects.delete(bucket.data()[bucket.manifests()[-1].removesuffix(".json")[-32:]])
+    with pytest.raises(swarmfill.ConfigError, match="is missing"):
+        bucket.restored()
 
 
 def test_the_data_of_a_manifest_that_the_user_has_deleted_goes(bucket, a_day_later):

@@ -81,6 +81,9 @@ class Draft:
         raise TypeError("a checkpoint that is being pulled has no step to serve")
 
     def load(self, description: Description) -> Draft:
+        if self._path and retention.is_heir(self._path, self._target, self._run):
+            with self._writing():
+                self._keep_whole_draft(is_heir=True)
         self._begin(description)
         room, size = file_store.room_in(self._file), self._size()
         spare = size - form.LENGTH.size - room - description.nbytes
@@ -111,6 +114,7 @@ class Draft:
 
     def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
         """With no `keep`, it deletes no more than the last writer of this name was told to."""
+        contents = dataclasses.replace(contents, doubted=bool(doubt or self.rivalry.dispute))
         text = form.header(contents := self._noted(contents, keep))
         room, description = file_store.room_in(self._file), self.description
         if len(text) > room:  # The values have grown since the room was set aside.
@@ -171,11 +175,15 @@ class Draft:
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
             raise StorageFailed(
-                f"Cannot put the checkpoint in place: {error}. No earlier one was lost. If "
-                f"{self._path} is there, it is whole: rename it before the next pull or save."
+                f"Cannot put the checkpoint in place: {error}. No earlier one was lost. Step "
+                f"{contents.step} is whole, as the newest of {self._target}.partial*."
             ) from None
         finally:
             self._release()
+
+    @property
+    def _run(self) -> bytes:
+        return self._saving.run if self._saving else self.rivalry.run
 
     def _begin(self, description: Description) -> None:
         if not self._path:
@@ -199,7 +207,7 @@ class Draft:
         except BlockingIOError:
             raise ConfigError(f"Another pull is writing {self._target}.") from None
 
-    def _keep_whole_draft(self) -> None:
+    def _keep_whole_draft(self, is_heir: bool = False) -> None:
         """The last pull may have failed only to rename it. This one may then fail sooner."""
         path, target = self._path, self._target
         if not (path and (size := self._size())):
@@ -208,7 +216,7 @@ class Draft:
         with contextlib.ExitStack() as stack:
             stack.callback(writers.release, self._file)
             self._path = None
-            if not (writers.is_worth_a_name(path, target) and _can_add(target, size)):
+            if not (is_heir or (writers.is_worth_a_name(path, target) and _can_add(target, size))):
                 self._path = path
                 stack.pop_all()
                 return
@@ -280,10 +288,12 @@ class Draft:
                 return False
             if self._saving and (held := retention.holder(target, self._saving)):
                 raise _Saved(held)
-            writers.tidy(target, short_of_room=True)
+            writers.tidy(target, short_of_room=True, run=self._run)
             try:
                 if not fits():
-                    found = retention.expendable(target, self.rivalry.answering)
+                    if not any(found := retention.expendable(target, self.rivalry.answering)):
+                        retention.promote_heir(target, self._run)
+                        found = retention.expendable(target, self.rivalry.answering)
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, target, size, take)
             except OSError as error:

@@ -84,6 +84,8 @@ class Contents:
     descent: Descent = field(default_factory=Descent)
     written_ms: int = 0
     """When the file was written, by its file system's clock, or 0. A copy's own date is later."""
+    doubted: bool = False
+    """Its writer knew a reason why it must not become the current checkpoint."""
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -108,6 +110,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     damaged: str | msgspec.UnsetType = msgspec.UNSET
     descent: str | msgspec.UnsetType = msgspec.UNSET
     written_ms: str | msgspec.UnsetType = msgspec.UNSET
+    doubted: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -183,6 +186,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         msgspec.json.encode(contents.damaged).decode() if contents.damaged else msgspec.UNSET,
         msgspec.json.encode(descent).decode() if descent != Descent() else msgspec.UNSET,
         str(contents.written_ms) if contents.written_ms else msgspec.UNSET,
+        "1" if contents.doubted else msgspec.UNSET,
     )
 
 
@@ -264,8 +268,9 @@ def read(file: File, allow_damaged: bool = False) -> Contents:
         )
     if contents.damaged and not allow_damaged:
         raise ValueError(
-            "it is the rescue file of a worker in whose state a bit had flipped. Give it and "
-            "another worker's file to `swarmfill.checkpoint.mend`, which makes a checkpoint of them"
+            "it is the rescue file of a worker in whose state a bit had flipped, or a step had "
+            "failed midway. Give it and any other worker's file to `swarmfill.checkpoint.mend`, "
+            "which makes a checkpoint of them"
         )
     end = start + contents.description.nbytes
     if len(file) < (size := end + values_bytes + seeded_bytes):
@@ -292,6 +297,7 @@ def contents_of(metadata: Metadata) -> Contents:
         msgspec.json.decode(metadata.damaged or "[]", type=tuple[tuple[str, Count], ...]),
         msgspec.json.decode(metadata.descent or "{}", type=Descent),
         max(int(metadata.written_ms or 0), 0),
+        bool(metadata.doubted),
     )
 
 

@@ -114,10 +114,18 @@ def make_room(found: Expendable, target: Path, size: int, reserve: Callable[[], 
 
 def note_saved(target: Path) -> None:
     delete(_marker_of(target))
+    delete(_marker_of(target, ".twice"))
 
 
-def _marker_of(target: Path) -> Path:
-    return target.with_name(f".{target.name}.deleted-in-vain")
+def allow_one_more(target: Path) -> None:
+    """For a state that is about to be lost. It works once until the next `note_saved`."""
+    with contextlib.suppress(OSError):
+        if not (spent := _marker_of(target, ".twice")).exists():
+            _marker_of(target).rename(spent)
+
+
+def _marker_of(target: Path, kind: str = "") -> Path:
+    return target.with_name(f".{target.name}{kind}.deleted-in-vain")
 
 
 def delete(path: Path) -> bool:

@@ -45,8 +45,8 @@ def mend(files: Iterable[Path | str], path: Path | str, *, keep_damage: bool = F
     """Writes the latest step in `files` to `path`, with each tensor from a file where it is sound.
 
     It raises if a tensor is sound in none, unless `keep_damage` accepts it as it is: with its
-    flipped bit, or with whatever a failed repair wrote over it. Returns where the checkpoint is,
-    as `Worker.save` does. The `files` are not changed.
+    flipped bit, or with whatever a failed step or repair wrote over it. Returns where the
+    checkpoint is, as `Worker.save` does. The `files` are not changed.
     """
     opened = sorted(map(_File, files), key=lambda each: -each.step)
     if not opened:
@@ -79,7 +79,7 @@ def _sound(files: Sequence[_File], place: int, keep_damage: bool) -> memoryview:
         raise _refusal(
             f"no file has a sound {name!r} of step {since} or later. Add another worker's file, "
             "or restore an earlier checkpoint. keep_damage=True accepts the tensor as it is, with "
-            "a flipped bit or with whatever a failed repair wrote over it"
+            "a flipped bit or with whatever a failed step or repair wrote over it"
         )
     return (sound[0] if sound else latest).views[place]
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from swarmfill import shortage
-from swarmfill.checkpoint import history, retention
+from swarmfill.checkpoint import bids, history, retention
 from swarmfill.checkpoint.copies import Copy
 from swarmfill.net.machine import machine_id
 
@@ -41,7 +41,7 @@ def claim(target: Path, shared: bool) -> tuple[Path, IO[Any], bool]:
         if error.errno not in _NO_LOCKS:
             raise
     while True:
-        own = target.with_name(f"{target.name}.partial.{os.urandom(6).hex()}")
+        own = bids.own_draft(target)
         with contextlib.suppress(BlockingIOError):
             return own, _lock(own, os.O_RDWR | os.O_CREAT, if_possible=True), False
 
@@ -67,11 +67,12 @@ def _claim_shared(target: Path) -> tuple[Path, IO[Any]]:
 
 @contextlib.contextmanager
 def turn(target: Path, kind: str = "") -> Iterator[bool]:
-    """False if another writer kept its turn too long.
+    """False if another writer kept its turn too long. A turn of a special `kind` is a short one.
 
     Some file systems lock only within each machine, so the turn is a folder as well as a lock.
     """
-    path, give_up_at = target.with_name(f".{target.name}{kind}.turn"), time.monotonic() + TURN_S
+    path, wait_s = target.with_name(f".{target.name}{kind}.turn"), TURN_S / (4 if kind else 1)
+    folder, give_up_at = path.with_suffix(".held"), time.monotonic() + wait_s
     with contextlib.ExitStack() as stack:
         while ours := time.monotonic() < give_up_at:
             try:
@@ -81,28 +82,28 @@ def turn(target: Path, kind: str = "") -> Iterator[bool]:
                 continue
             except OSError as error:
                 if error.errno in _NO_LOCKS:
-                    ours = stack.enter_context(_turn_without_locks(path.with_suffix(".held")))
+                    ours = stack.enter_context(_turn_without_locks(folder, wait_s))
                 break
             stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A fork would keep it alive.
             stack.callback(history.delete, path)
             with contextlib.suppress(OSError):
                 os.fchmod(file.fileno(), 0o666)  # For other users' writers.
-            ours = stack.enter_context(_turn_among_machines(path.with_suffix(".held")))
+            ours = stack.enter_context(_turn_among_machines(folder, wait_s))
             break
         yield ours
 
 
 @contextlib.contextmanager
-def _turn_among_machines(folder: Path) -> Iterator[bool]:
+def _turn_among_machines(folder: Path, wait_s: float) -> Iterator[bool]:
     """For the writer that has the lock, so a folder that bears its machine's id is a dead one's."""
     mark = folder / str(machine_id() or os.urandom(8).hex())
     with contextlib.suppress(OSError):
         mark.rmdir()
         folder.rmdir()
     with contextlib.ExitStack() as stack:
-        ours = stack.enter_context(_turn_without_locks(folder))
+        ours = stack.enter_context(_turn_without_locks(folder, wait_s))
         if not (ours or folder.exists()):  # Another machine has died in its turn.
-            ours = stack.enter_context(_turn_without_locks(folder))
+            ours = stack.enter_context(_turn_without_locks(folder, wait_s))
         if ours:
             stack.callback(_remove, mark)
             with contextlib.suppress(OSError):
@@ -112,13 +113,13 @@ def _turn_among_machines(folder: Path) -> Iterator[bool]:
 
 
 @contextlib.contextmanager
-def _turn_without_locks(folder: Path) -> Iterator[bool]:
+def _turn_without_locks(folder: Path, wait_s: float) -> Iterator[bool]:
     """Only one writer can make a folder. One that shows no heartbeat for a whole wait is a dead
     one's.
 
     Whoever removes that does not take the turn, since several may find it dead at once.
     """
-    first, give_up_at = _modified_ns(folder), time.monotonic() + TURN_S
+    first, give_up_at = _modified_ns(folder), time.monotonic() + wait_s
     with contextlib.ExitStack() as stack:
         while ours := time.monotonic() < give_up_at:
             try:
@@ -184,14 +185,15 @@ def heartbeating(
         yield
 
 
-def tidy(target: Path, short_of_room: bool = False) -> None:
+def tidy(target: Path, short_of_room: bool = False, run: bytes = b"") -> None:
     """Deletes the drafts of writers that have died. One that was finished gets a name."""
     for path in _drafts(target):
         with contextlib.suppress(OSError):
             abandoned = time.time() - path.stat().st_mtime > _ABANDONED_S
             if short_of_room or abandoned:
                 with _lock(path, os.O_RDONLY, if_possible=abandoned):
-                    if is_worth_a_name(path, target, short_of_room):
+                    is_worthy = is_worth_a_name(path, target, short_of_room)
+                    if is_worthy or retention.is_heir(path, target, run):
                         give_name(path, target)
                     else:
                         path.unlink()
@@ -211,9 +213,9 @@ def is_worth_a_name(draft: Path, target: Path, short_of_room: bool = False) -> b
 
 
 def _drafts(target: Path) -> list[Path]:
-    name = f"{glob.escape(target.name)}.partial"
-    patterns = name, f"{name}-{os.geteuid()}", f"{name}.{'[0-9a-f]' * 12}"
-    return sorted(path for each in patterns for path in target.parent.glob(each))
+    name, own = glob.escape(target.name), bids.OWN_PATTERN
+    endings = ".partial", f".partial-{os.geteuid()}", own, own + bids.SUFFIX
+    return sorted(path for each in endings for path in target.parent.glob(name + each))
 
 
 def _is_shared(draft: Path) -> bool:

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import itertools
+import logging
 import mmap
 import os
 import tempfile
@@ -17,7 +19,8 @@ import xxhash
 
 from swarmfill import headroom
 from swarmfill.checkpoint.bucket import manifest as manifests
-from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current
+from swarmfill.checkpoint.bucket import origin
+from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current, data_of
 from swarmfill.checkpoint.bucket.client import Bucket
 from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
 from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
@@ -26,6 +29,12 @@ from swarmfill.errors import SwarmfillError
 from swarmfill.state.contents import Superseded, Take, Unfetched, copy
 from swarmfill.state.store import Cutter, Piece, Range
 
+log = logging.getLogger(__name__)
+
+_LEFT_BEHIND = (
+    "%s/%s was copied here without its data, so step %d is the folder's checkpoint. To go on from "
+    "step %d, copy data/ again."
+)
 _MOST_NAMED = 4
 _ALIGNMENT = 64
 
@@ -49,15 +58,18 @@ class Download:
         with self._reading():
             self._bucket = self._open.enter_context(Bucket(self._folder))
             (catalog := Catalog(self._bucket)).refresh()
-            found = catalog.checkpoints
+            found = catalog.checkpoints if self._named else self._moved_whole(catalog)
             self._others = [each.key for each in reversed(found)]
-            self.chosen = chosen = self._choose(catalog)
+            self.chosen = chosen = self._choose(catalog, found)
             self.listed = [] if self._named else found
             self._key = self._named or chosen.key
             if not chosen.whole:
                 self._incomplete()
         tensors = enumerate(chosen.contents.description.tensors)
+        revocations = tuple({x for each in catalog.checkpoints for x in each.contents.revocations})
         beside = [each.contents for each in found]
+        if len(found) < len(catalog.checkpoints):
+            beside.append(dataclasses.replace(chosen.contents, revocations=revocations))
         return chosen.contents, [Unfetched(self, at, t.nbytes) for at, t in tensors], beside
 
     def stream(self, sizes: Mapping[int, int], take: Take) -> None:
@@ -87,7 +99,30 @@ class Download:
     def close(self) -> None:
         self._open.close()
 
-    def _choose(self, catalog: Catalog) -> Remote:
+    def _moved_whole(self, catalog: Catalog) -> list[Remote]:
+        """The checkpoints, but for any that were saved elsewhere after `data/` had been moved here.
+
+        Such a one has no object at all, and its manifest came after the others' copied data. Data
+        that is missing in any other way may be lost or on its way, and a person has to say which.
+        """
+        found, bare = catalog.checkpoints, list[Remote]()
+        while (best := current(found)) and not best.whole:
+            if data_of(self._bucket, best.manifest.id):
+                return catalog.checkpoints
+            found.remove(best)
+            bare.append(best)
+        if not (best and bare):
+            return catalog.checkpoints
+        objects = data_of(self._bucket, best.manifest.id)
+        came_at_s = min(catalog.listed[each.key].written_at_s for each in bare)
+        is_later = any(each.written_at_s > came_at_s for each in objects.values())
+        if is_later or not origin.is_elsewhere(self._bucket, best.manifest.id, objects):
+            return catalog.checkpoints
+        steps = best.contents.step, bare[0].contents.step
+        log.warning(_LEFT_BEHIND, self._folder, bare[0].key, *steps)
+        return found
+
+    def _choose(self, catalog: Catalog, found: list[Remote]) -> Remote:
         if self._named:
             text = self._bucket.get(self._named, manifests.MAX_BYTES)
             return Remote(self._bucket, *manifests.decode(text))
@@ -95,7 +130,7 @@ class Download:
             raise ValueError(f"{key} may be the current checkpoint, but {error}")
         if not (catalog.checkpoints or self._has_loaded):
             raise NoCheckpoint(self._refusal("it holds no checkpoint"))
-        if not (best := current(catalog.checkpoints)):
+        if not (best := current(found)):
             raise ValueError("it holds no current checkpoint")
         return best
 

@@ -42,3 +42,8 @@ def is_here(bucket: Bucket, identity: str, objects: Mapping[str, ListedObject]) 
         origin = msgspec.json.decode(bucket.get(key_of(identity), _MOST_BYTES), type=_Origin)
         return origin.url == bucket.url and listed.written_at_s - origin.begun_at_s < _REQUEST_S
     return False
+
+
+def is_elsewhere(bucket: Bucket, identity: str, objects: Mapping[str, ListedObject]) -> bool:
+    """Whether its note shows that the data was copied here."""
+    return key_of(identity) in objects and not is_here(bucket, identity, objects)
