@@ -35,7 +35,7 @@ If the real run is out of reach, the stray takes the checkpoint's name. The real
 An independent test, by a model, broke the first version in five ways:
 
 - A given-up line lost whatever it had done since, and only some foundings looked for a live run. A stray of three steps kept the checkpoint for good, and won the next restart. The wrong guess was that no clock should have any say. It now has one, but can only cause a wait there.
-- What a run had given up was only in its checkpoints, so a crash before its first save brought an undone upgrade back. Each worker now stores it in its `handover_folder` on entering. Without such a folder, that window stays open until the first save.
+- What a run had given up was only in its checkpoints, so a crash before its first save brought an undone upgrade back. Each worker now stores it on entering, in its `handover_folder` or else beside its certificate.
 - A handover's copy was restored however old it was, even when the checkpoint's volume was only missing. A save now leaves a mark beside the copy.
 - A provisional note blocked a restore after all had died in a drain.
 - A worker that was to undo an upgrade joined a run that another's script had just restored from it.

@@ -1,13 +1,17 @@
-# Without a `handover_folder`, a crash just after going back can bring the later checkpoint back
+# Without a `handover_folder`, a crash just after going back brought the later checkpoint back
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** the seeded test of random sequences, by a model.
 
-**How it showed.** The operator restores an earlier file by hand, and leaves a later checkpoint on another machine. Every worker is killed before the new run's first save. The closed job then restores the later checkpoint.
+**How it showed.** The operator restored an earlier file by hand, and left a later checkpoint on another machine. Every worker was killed before the new run's first save. The closed job then restored the later checkpoint.
 
-**Cause.** What the run gave up is stored in its checkpoints and in each worker's `handover_folder`. With neither, nothing on any disk differs from before the restore.
+**Cause.** What the run gave up was stored in its checkpoints and in each worker's `handover_folder`. With neither, nothing on any disk differed from before the restore.
 
-**What is left to try.** A mark beside the checkpoint, which needs a second form for buckets. Both shipped recipes set the folder, and are not exposed.
+**Fix.** A worker with no such folder keeps the file `entered` beside its certificate, where it already keeps its revocations. The founder writes it before `found` returns. One worker's record is enough. A mark beside the checkpoint was rejected: `found` does not know which place a later `should_restore` will read, and buckets would need a second form.
 
-**Test.** `tests/known/test_restarts.py`
+If no worker has a `handover_folder` or can write beside its certificate, the product has been given no place to write to, and each worker logs that.
+
+**Cost.** One small synced file when a run is founded from a state that a person chose.
+
+**Test.** `tests/ops/test_restart.py::test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_folder`

@@ -1,13 +1,15 @@
-# `revoke` does not know of a paused standby whose address it is not given
+# `revoke` did not know of a cut-off standby whose address it was not given
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
-**How it shows.** A standby is paused or cut off while a name is revoked, and the command exits with 0. If it wakes and still reaches no member, the revoked name can pull its copy.
+**How it showed.** A standby was cut off from the members while a name was revoked. The command neither told it nor named it, and the revoked name could pull its copy.
 
-**Cause.** Members forget a learner that falls silent. An address that is given and stays silent now fails the command, which covers every worker in `neighbors`.
+**Cause.** Members forgot a learner that fell silent, and the address of a member that they dropped.
 
-**Left to try.** Have members remember the standbys that fell silent without leaving. A preempted machine is silent too, so the operator would need a way to declare it gone. The standby cannot simply refuse everybody, since its copy may be the last.
+**Fix.** Each worker remembers the last 256 that it has lost sight of. `revoke` tells each that it can reach, and names the rest. [Those cannot be told](silent-worker-cannot-be-told.md).
 
-**Test.** `tests/known/test_revoking.py`
+**Cost.** 3 s for every 64 silent addresses.
+
+**Test.** `tests/ops/test_revoking.py::test_revoke_names_a_paused_standby_that_the_group_has_forgotten`, and the test after it.

@@ -4,11 +4,17 @@ import asyncio
 import json
 import types
 
+import numpy as np
 import pytest
 
+import swarmfill
 from swarmfill.cli import status
 from swarmfill.group.node.status import MemberStatus
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import Link
 from swarmfill.ops import wire
+from swarmfill.ops.probe import measure
+from tests.ops.runs import run as run
 
 
 @pytest.mark.parametrize(("others", "limited"), [((), True), (("b", "c"), False)])
@@ -27,6 +33,17 @@ def test_doctor_measures_every_member_that_a_join_would_pull_from(site):
     site.start("b", "c", via="a")
     said = json.loads(site.run("doctor", "a", "--json").stdout)
     assert sorted(each["name"] for each in said["neighbors"]) == [*"abc"]
+
+
+def test_doctor_leaves_out_a_member_that_it_finds_on_its_own_host(run, monkeypatch):
+    monkeypatch.setattr(Link, "is_local", property(lambda link: link.peer.name == "b"))
+    ours, theirs = ({"w": np.ones(100_000)} for _ in "ab")
+    with (
+        swarmfill.found(ours, id, run.config("a")) as a,
+        swarmfill.join(theirs, id, run.config("b", a)),
+    ):
+        measured = measure(Credentials.load(run.keys["operator"]), [a.address], 5, 1 << 20, 0)
+    assert [each.name for each in measured.neighbors] == ["a"]
 
 
 def test_a_watch_tries_the_members_that_cannot_be_dialled_last(monkeypatch):

@@ -64,6 +64,14 @@ def test_a_handovers_copy_is_not_restored_once_a_checkpoint_has_followed_it(pair
     assert "saved after it is missing" in outcome(pair)
 
 
+def test_a_save_after_one_handover_does_not_count_for_the_next(pair):
+    """22d16f27 leaves the mark of that save in place."""
+    for each in pair:
+        notes.begin(each.folder, notes.Note("", run_id("q").hex(), 5, "a", (), 2, 1, "mean", True))
+        each.save("r", 6), notes.note_saved(each.folder), each.hand_over(83)
+    assert outcome(pair) == 83
+
+
 def test_an_undo_holds_even_if_its_run_is_lost_before_it_has_saved(pair):
     undo = Origin(run_id("u"), choosing(Origin(FIRST.run, time_ms=9000), 83))
     for each in pair:

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 import swarmfill
 from swarmfill.descent import Origin, choosing, continuing
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import handover, notes, wire
+from swarmfill.ops import handover, looking, notes, wire
+from swarmfill.ops.recovering import descent_of_recovery
 from swarmfill.ops.take_over import TakeOver
 from swarmfill.ops.voting import Voter
 from tests.checkpoint.folders import run_id
@@ -47,6 +48,31 @@ def votes(voter, founder):
     if backs := voter.backs(founder.candidate):
         founder.take(wire.AskEmpty(founder.candidate, voter.ballot), voter.name)
     return backs
+
+
+@pytest.mark.parametrize("teller", ["a shared folder", "a waiter", "a voter"])
+def test_a_note_without_its_copy_does_not_rule_out_a_recovery(site, monkeypatch, teller):
+    async def glance(*_):
+        ballot = wire.Ballot("a", NOTE, copy.exists())
+        waiter = wire.Empty("a", 1, "", None, True, False, ballot=ballot)
+        told = {"a waiter": waiter, "a voter": replace(voter.candidate, ballot=ballot)}
+        return [], {"a:1": told.get(teller)}
+
+    def recover(cancels):
+        return asyncio.run(descent_of_recovery(config, voter.credentials, stopped, False, cancels))
+
+    monkeypatch.setattr(looking, "glance", glance)
+    voter, config = site.voter("a"), site.config("a")
+    if teller != "a shared folder":
+        config = swarmfill.Config(credentials=config.credentials)
+    copy = voter.folder / NOTE.file
+    stopped = SimpleNamespace(run=RUN, origin=NOTE.origin, members=(), step=8)
+    with pytest.raises(swarmfill.SwarmfillError, match="add `--cancel-handover`"):
+        recover(cancels=False)
+    assert recover(cancels=True) == continuing(NOTE.origin)
+    copy.touch()
+    with pytest.raises(swarmfill.SwarmfillError, match="has been handed over"):
+        recover(cancels=True)
 
 
 def test_take_over_keeps_a_vote_that_was_cast_while_it_looked(site):

@@ -9,6 +9,7 @@ import threading
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 import swarmfill
@@ -19,6 +20,7 @@ from swarmfill.ops.wire import Empty, Saved
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
+from tests.ops.machines import pair as pair
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
 from tests.ports import free_address
@@ -132,6 +134,38 @@ def test_nothing_is_restored_while_another_machine_cannot_read_its_checkpoint(
     with swarmfill.found({}, id, config("b"), step=swarmfill.restore({}, file)):
         eventually(lambda: "a" in outcomes)
     assert not outcomes["a"]
+
+
+def test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_folder(run, pair):
+    def config(name):
+        return dataclasses.replace(run.config(name, *addresses.values()), listen=addresses[name])
+
+    def wait(machine):
+        outcomes[machine.name] = swarmfill.should_restore(config(machine.name), machine.file)
+
+    (a, b), outcomes, state = pair, {}, {"w": np.zeros(100)}
+    a.save("r", 500), b.save("r", 900)
+    swarmfill.found(state, id, run.config("a"), step=swarmfill.restore(state, a.file)).close()
+    addresses = {name: free_address() for name in "ab"}
+    for each in pair:
+        threading.Thread(target=wait, args=[each], daemon=True).start()
+    (first,) = eventually(lambda: dict(outcomes))
+    with swarmfill.found({}, id, config(first)):
+        eventually(lambda: len(outcomes) == 2)
+    assert outcomes == {"a": True, "b": False}
+
+
+def test_going_back_to_a_kept_file_gives_up_the_founders_last_run(run):
+    def train_from(file, steps):
+        with swarmfill.found({}, id, run.config("a"), step=swarmfill.restore({}, file)) as worker:
+            for _ in range(steps):
+                worker.commit(np.ones(1))
+            return worker.save(run.file)
+
+    with run.found("a") as worker:
+        best = worker.save(run.file.with_name("best.safetensors"))
+    assert train_from(best, 5) == train_from(best, 2) == run.file
+    assert swarmfill.restore({}, run.file) == 2
 
 
 def test_a_missing_file_and_an_empty_bucket_hold_no_checkpoint(run, alone, bucket):

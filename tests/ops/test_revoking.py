@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import os
 import shutil
+import signal
 import socket
 
 import msgspec
@@ -16,6 +19,7 @@ from swarmfill.ops import revoking, wire
 from swarmfill.transfer import Server, pull
 from tests.cli.site import eventually
 from tests.ops.runs import run as run
+from tests.ports import free_address
 
 
 def test_a_worker_refuses_the_revoked_from_the_moment_at_which_it_holds_the_state(run, tmp_path):
@@ -82,6 +86,59 @@ def test_revoke_fails_while_a_given_address_is_silent(run):
     assert done.exit_code == 1 and f"worker at {address} would still accept" in done.stderr
 
 
+@contextlib.contextmanager
+def paused(worker):
+    os.kill(pid := worker._engine.sidecar._process.result().pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_revoke_names_a_paused_standby_that_the_group_has_forgotten(run):
+    def learners():
+        return run.ask(a, wire.AskStatus(), wire.Status).group.learners
+
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)) as spare:
+        eventually(learners)
+        with paused(spare):
+            eventually(lambda: not learners())
+            done = run.revoke_as_operator("thief", a)
+        assert f"b, last at {spare.address}, was lost earlier and is silent." in done.stdout
+        eventually(lambda: run.revoked_at(spare) == ("thief",))
+
+
+def test_revoke_tells_a_lost_worker_that_only_the_operator_reaches(run, monkeypatch):
+    async def answering(address, *rest):
+        answer = await ask(address, *rest)
+        if isinstance(answer, wire.Shared) and address == a.address:
+            return msgspec.structs.replace(answer, lost=(("b", apart.address),))
+        return answer
+
+    ask = wire.ask
+    with run.found("a") as a, run.found("b") as apart:
+        monkeypatch.setattr(wire, "ask", answering)
+        done = run.revoke_as_operator("thief", a)
+        assert done.exit_code == 0 and run.revoked_at(apart) == ("thief",)
+    assert "silent" not in done.stdout
+
+
+def test_revoke_fails_for_a_member_that_is_dropped_before_it_has_confirmed(run, monkeypatch):
+    async def before_its_eviction(*arguments):
+        (address, status), *_ = (await look(*arguments)).items()
+        member = msgspec.structs.replace(status.group.members[0], name="c", address=silent_at)
+        group = msgspec.structs.replace(status.group, members=(*status.group.members, member))
+        return {address: msgspec.structs.replace(status, group=group)}
+
+    look = revoking.look
+    monkeypatch.setattr(revoking, "look", before_its_eviction)
+    monkeypatch.setattr(revoking, "CONFIRM_S", 0)
+    with run.found("a") as a, socket.create_server(("127.0.0.1", 0)) as silent:
+        silent_at = f"127.0.0.1:{silent.getsockname()[1]}"
+        done = run.revoke_as_operator("thief", a)
+    assert done.exit_code == 1 and f"c, at {silent_at}, has not confirmed" in done.stdout
+
+
 def test_a_revoked_standby_is_listed_as_shut_out(run):
     with run.found("a") as a, swarmfill.standby({}, id, run.config("thief", a)):
         eventually(lambda: run.ask(a, wire.AskStatus(), wire.Status).standbys)
@@ -120,6 +177,24 @@ def test_a_key_is_never_certified_under_a_second_name(run, tmp_path):
     with pytest.raises(swarmfill.CredentialsError, match="has the key of thief"):
         run.authority.sign(authority.request(run.keys["thief"], "fresh"), "fresh")
     assert run.authority.sign(authority.request(run.keys["a"], "a"), "a")
+
+
+def test_a_labs_worker_does_not_install_its_key_under_a_bare_name(run, tmp_path):
+    run.authority.issue(tmp_path / "oslo", "oslo/")
+    Authority.load(tmp_path / "oslo").issue(folder := tmp_path / "a1", "a1")
+    (answer := tmp_path / "x.pem").write_bytes(
+        run.authority.sign(authority.request(folder, "a1"), "a1")
+    )
+    with pytest.raises(swarmfill.CredentialsError, match="key of oslo/a1, not of a1"):
+        authority.install(folder, signatures.read_chain(answer))
+
+
+def test_revoke_succeeds_through_another_address_than_the_advertised_one(run):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        public, tunnel = f"127.0.0.1:{silent.getsockname()[1]}", free_address()
+        config = dataclasses.replace(run.config("a"), listen=tunnel, advertise=public)
+        with swarmfill.found({}, id, config):
+            assert run.revoke_as_operator(f"thief {tunnel}").exit_code == 0
 
 
 def test_an_expired_answer_does_not_replace_a_certificate(run, tmp_path):

@@ -330,6 +330,18 @@ def test_a_neighbor_that_has_expired_is_no_fault_of_the_joiners(run):
             pull({}, run.keys["b"], [server.address], patience_s=1)
 
 
+def test_nobody_is_told_to_found_beside_a_live_run_whose_certificates_have_expired(run, caplog):
+    run.keys["brief"] = folder = run.keys["a"].with_name("brief")
+    run.authority.issue(folder, "brief", days=15 / 86400)
+    ends_at_s = Credentials.load(folder).identity.expires_at_s
+    with ThreadPoolExecutor() as threads, run.found("brief") as worker:
+        time.sleep(max(0, ends_at_s + 1 - time.time()))
+        answer = threads.submit(swarmfill.should_found, run.config("b", worker))
+        wait_until(lambda: answer.done() or "waits to found" in caplog.text)
+        run.renew("brief")
+        assert answer.result() is False
+
+
 def test_going_back_to_an_earlier_file_keeps_a_later_revocation(run):
     with run.found("a") as a:
         checkpoint.pull(run.config("timer", a), run.file)

@@ -88,7 +88,7 @@ class Holdings:
                 raise SwarmfillError(f"{path}: {error}. Mend it, or move it away.") from None
             force = note.force if note and path in own else None
             # 22d16f27 marks a note only as no longer pending, and records no saves.
-            is_unsaved = note and (note.used or note.pending) and not notes.has_saved(folder)
+            is_unsaved = note and (note.used or note.pending) and not notes.has_saved(folder, note)
             is_last = is_unsaved or (note and note.pending and path in own)
             state = state if is_last else replace(state, role="old copy")
             yield replace(state, descent=force.descent) if force else state

@@ -42,7 +42,9 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     names = sorted({status.name for status in survivors.values()})
     missing = [member.name for member in best.members if member.name not in names]
     stage = max(each.group.handover for each in survivors.values())
-    descent = asyncio.run(descent_of_recovery(config, credentials, best, bool(wanted)))
+    descent = asyncio.run(
+        descent_of_recovery(config, credentials, best, bool(wanted), ends_handover)
+    )
     require_no_handover(stage, ends_handover)
     click.echo(f"Stopped: {best.stalled}")
     click.echo(f"Survivors: {', '.join(names)}")
@@ -54,7 +56,9 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
         click.confirm(f"Start a new run from {best.name} at step {best.step}?", abort=True)
         # The answer may have taken minutes, in which even the missing may have come back.
         asyncio.run(survey_stopped([*survivors, *config.neighbors], credentials))
-        descent = asyncio.run(descent_of_recovery(config, credentials, best, bool(wanted)))
+        descent = asyncio.run(
+            descent_of_recovery(config, credentials, best, bool(wanted), ends_handover)
+        )
     others = {status.name: at for at, status in found.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]

@@ -73,6 +73,8 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
     click.echo(f"Members shut out: {', '.join(outcome.shut_out) or 'none'}.")
     for silent, address in outcome.unconfirmed.items():
         click.echo(plain(f"{silent}, at {address}, has not confirmed it.").plain)
+    for silent, address in outcome.lost.items():
+        click.echo(plain(f"{silent}, last at {address}, was lost earlier and is silent.").plain)
     for address in dict.fromkeys(config.neighbors):
         if address not in {*seen, *outcome.unconfirmed.values()}:
             click.echo(f"{address} did not answer.")
@@ -88,7 +90,7 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
-    if silent_at := revoking.silent(seen, errors):
+    if silent_at := revoking.silent(config.neighbors, seen, errors):
         click.echo(
             f"Error: A paused or cut-off worker at {', '.join(silent_at)} would still accept "
             f"{entry.name}. Run this again once it is back, or without its address if it is gone.",

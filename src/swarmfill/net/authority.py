@@ -191,6 +191,8 @@ def install(folder: Path, chain: list[x509.Certificate]) -> Subject:
         raise CredentialsError(f"The certificate of {subject} is not for a key in {folder}.")
     if (folder / RUN_FILE).exists() and read_chain(folder / RUN_FILE)[0] != run:
         raise CredentialsError(f"The certificate is of another run than {folder / RUN_FILE}.")
+    if (owner := _owner(certificate_path)) and owner != subject:
+        raise CredentialsError(f"{key_path} is the key of {owner}, not of {subject}. {_ONE_KEY}")
     if certificate_path.exists() and (until := own[0].not_valid_after_utc) < datetime.now(UTC):
         raise CredentialsError(
             f"This certificate of {subject} expired on {until:%Y-%m-%d}, so the one in {folder} "

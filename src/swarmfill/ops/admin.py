@@ -26,6 +26,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.ops import handover, notes, twins, wire
+from swarmfill.ops.lost import Lost
 from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, watch_expiry
 from swarmfill.transfer.serve.donor import Donor
@@ -86,7 +87,8 @@ class Admin:
         self._pulled_at_s = 0.0
         self._lapsing: asyncio.Task[None] | None = None
         self._deposits: dict[str, tuple[float, Report]] = {}
-        self._revoker = Revoker(credentials, group.addresses, self._learners)
+        self._lost = Lost()
+        self._revoker = Revoker(credentials, group.addresses, self._learners, self._lost.places)
         listener.handle(Service.STATUS, self._serve)
 
     async def run(self) -> None:
@@ -100,7 +102,7 @@ class Admin:
 
     def status(self) -> wire.Status:
         trainer = self._trainer()
-        group, donor = self._group.status().with_lagging(trainer.overdue), self._donor.statistics()
+        group, donor = self._look().with_lagging(trainer.overdue), self._donor.statistics()
         if trainer.stalled and not group.stalled:
             group = msgspec.structs.replace(group, stalled=trainer.stalled, stall_cause="waiting")
         ready = {each.name for each in group.learners if each.unready_s is None}
@@ -138,7 +140,7 @@ class Admin:
         """No operator can ask a member that cannot be dialled, so the proposer answers for it."""
         while True:
             await asyncio.sleep(_DEPOSIT_S)
-            group = self._group.status()
+            group = self._look()
             if any(each.undialable for each in group.members if each.name == group.name):
                 proposer = [each.address for each in group.members if each.name == group.proposer]
                 deposit = wire.AskReports(self._report(group))
@@ -156,7 +158,11 @@ class Admin:
         return wire.Reports(self._report(group))
 
     def _learners(self) -> list[tuple[str, str]]:
-        return [(each.name, each.address) for each in self._group.status().learners]
+        return [(each.name, each.address) for each in self._look().learners]
+
+    def _look(self) -> GroupStatus:
+        self._lost.note(group := self._group.status())
+        return group
 
     async def _serve_metrics(self, address: str) -> None:
         await asyncio.sleep(1.0)  # The join comes first: the import is slow.

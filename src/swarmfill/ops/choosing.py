@@ -98,9 +98,8 @@ def overtaking(group: GroupStatus, waiters: Sequence[Empty]) -> Held | None:
 
 
 def has_ended(group: GroupStatus, waiters: Iterable[Empty]) -> bool:
-    """Somebody has the note of the handover whose end this run's survivors have missed."""
-    theirs = (each.ballot.note for each in waiters if each.ballot)
-    return any(each.run == group.run and not each.is_provisional for each in theirs)
+    """Somebody has saved its copy in the handover whose end this run's survivors have missed."""
+    return any(each.ballot and each.ballot.has_copy_of(group.run) for each in waiters)
 
 
 def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> Decision:

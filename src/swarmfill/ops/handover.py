@@ -87,14 +87,14 @@ def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:
             notes.note_saved(folder, is_saved=False)
 
 
-async def keep_note(folder: Path, group: GroupService) -> None:
-    noted = None
+async def keep_note(config: Config, name: str, group: GroupService) -> None:
+    folder, noted = notes.home_of(config, name), None
     while True:
         if (view := group.view) and noted != (now := (view.run, bool(view.handover))):
             noted, run = now, Origin(view.run, view.descent)
             try:
                 await asyncio.to_thread(note_entered, folder, run, bool(view.handover))
-                if view.handover:
+                if view.handover and config.handover_folder is not None:
                     await asyncio.to_thread(enlist, folder, view)
             except (OSError, RuntimeError, SwarmfillError) as error:
                 log.warning("Cannot keep the note in %s current: %s", folder, error)
@@ -125,7 +125,7 @@ async def watch_for_missed_end(
 def _handed_over_at(own: GroupStatus, answer: looking.Answer) -> int:
     """The step of a copy that makes this worker's own needless, or -1."""
     if isinstance(answer, wire.Empty | wire.Candidate) and (ballot := answer.ballot):
-        return ballot.note.step if ballot.has_copy and ballot.note.run == own.run else -1
+        return ballot.note.step if ballot.has_copy_of(own.run) else -1
     if not (isinstance(answer, wire.Status) and looking.can_be_joined(theirs := answer.group)):
         return -1
     goes_on = line_of(theirs.origin) == line_of(own.origin) and succeeds(theirs.origin, own.origin)

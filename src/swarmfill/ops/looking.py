@@ -7,6 +7,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 
+from swarmfill.descent import Dated
 from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.group.events import Stage
 from swarmfill.group.node.status import GroupStatus
@@ -109,6 +110,12 @@ def waiters_in(answers: Answers) -> list[wire.Empty]:
 def notes_in(answers: Answers) -> list[Note]:
     waiting = (each for each in answers.values() if isinstance(each, wire.Empty | wire.Candidate))
     return [each.ballot.note for each in waiting if each.ballot]
+
+
+def runs_in(answers: Answers) -> list[Dated]:
+    """All that the waiting machines know of, which a person gives up by choosing another state."""
+    entered = filter(None, (each.entered for each in waiters_in(answers)))
+    return [*states_in(answers), *entered, *(x for each in notes_in(answers) for x in each.origins)]
 
 
 def states_in(answers: Answers) -> list[wire.Saved]:

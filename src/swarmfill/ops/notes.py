@@ -141,6 +141,11 @@ def folder_of(config: Config, name: str) -> Path | None:
     return Path(config.handover_folder).absolute() / f"worker-{quote(name, safe='')}"
 
 
+def home_of(config: Config, name: str) -> Path:
+    """Where a worker records its last run. Every worker has a folder of credentials."""
+    return folder_of(config, name) or Path(config.credentials).absolute()
+
+
 def read(folder: Path) -> Note | None:
     """A provisional note has a file of its own, since its handover may never end."""
     provisional, note = _read(folder / _PROVISIONAL), _read(folder / _NOTE)
@@ -153,17 +158,18 @@ def read_final(folder: Path) -> Note | None:
 
 def note_saved(folder: Path | None, is_saved: bool = True) -> None:
     """Whether a checkpoint has followed the folder's copy, which is then no longer the newest."""
-    with contextlib.suppress(OSError):  # The save itself has succeeded.
+    with contextlib.suppress(OSError, ConfigError):  # The save itself has succeeded.
         if folder and not is_saved:
             (folder / _SAVED).unlink()
-        elif folder and (folder / _NOTE).exists() and not has_saved(folder):
-            files.write(folder / _SAVED, b"")
+        elif folder and (note := read_final(folder)) and not has_saved(folder, note):
+            files.write(folder / _SAVED, note.run.encode())
 
 
 def note_run(folder: Path, run: Origin) -> None:
     """What a run has given up must be known even if that run is lost before it has saved."""
     if not run.descent.given_up:
-        (folder / _ENTERED).unlink(missing_ok=True)
+        if (folder / _ENTERED).exists():  # A read-only mount refuses to delete even nothing.
+            (folder / _ENTERED).unlink(missing_ok=True)
     elif last_run(folder) != run:
         folder.mkdir(parents=True, exist_ok=True)
         files.write(folder / _ENTERED, msgspec.json.encode(run))
@@ -175,8 +181,11 @@ def last_run(folder: Path) -> Origin | None:
     return None
 
 
-def has_saved(folder: Path) -> bool:
-    return (folder / _SAVED).exists()
+def has_saved(folder: Path, note: Note) -> bool:
+    """The mark names its handover, since a release that does not know the mark leaves it there."""
+    with contextlib.suppress(FileNotFoundError):
+        return (folder / _SAVED).read_bytes() == note.run.encode()
+    return False
 
 
 def shared(config: Config) -> dict[Path, Note]:

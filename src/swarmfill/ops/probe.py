@@ -39,15 +39,19 @@ def measure(
     if not statuses:
         raise errors[addresses[0]]
     failures = {address: str(error) for address, error in errors.items()}
-    statuses = {address: statuses[address] for address in addresses if address in statuses}
+    first = {statuses[at].name: at for at in reversed(addresses) if at in statuses}
+    statuses = {address: statuses[address] for address in addresses if address in first.values()}
     if discovery:
         statuses |= _discover(credentials, list(statuses.values()))
-    neighbors = []
+    neighbors, lists_own_host = [], False
     for address, status in statuses.items():
         try:
             if not status.group.member:
                 raise JoinRefused("it is not a member")
-            rtt_s = asyncio.run(_round_trip_s(address, credentials))
+            rtt_s, is_local = asyncio.run(_path_to(address, credentials))
+            lists_own_host |= is_local and address in addresses
+            if is_local and not lists_own_host:  # Its rate says nothing of this machine's links.
+                continue
             alone = _sample(credentials, {status.name: address}, most_s, most_bytes)
             neighbors.append(Neighbor(status.name, address, rtt_s, status.host, alone))
         except (JoinRefused, OSError) as error:
@@ -87,11 +91,12 @@ def _room(credentials: Credentials, donors: list[wire.Status], discovery: bool) 
     return Room(tuple(budgets.values()), donors[0].donor.part_bytes)
 
 
-async def _round_trip_s(address: str, credentials: Credentials) -> float:
+async def _path_to(address: str, credentials: Credentials) -> tuple[float, bool]:
+    """The round trip, and whether that worker is on this machine."""
     rtts_s: list[float] = []
     link = await connect(address, Service.STATUS, credentials, lambda _, s: rtts_s.append(s))
-    link.close()
-    return rtts_s[0]
+    with contextlib.closing(link):
+        return rtts_s[0], link.is_local
 
 
 def _sample(

@@ -14,16 +14,24 @@ from swarmfill.ops.choosing import has_ended, overtaking
 
 
 async def descent_of_recovery(
-    config: Config, credentials: Credentials, stopped: GroupStatus, is_chosen: bool
+    config: Config,
+    credentials: Credentials,
+    stopped: GroupStatus,
+    is_chosen: bool,
+    ends_handover: bool = False,
 ) -> Descent:
     """Raises `SwarmfillError` if the run has gone on, unless its survivor `is_chosen` by name."""
     addresses = (*(each.address for each in stopped.members), *config.neighbors)
     _, answers = await looking.glance(addresses, credentials, lambda _: False)
     waiters, states = looking.waiters_in(answers), looking.states_in(answers)
+    shared = {at: each for at, each in notes.shared(config).items() if each.run == stopped.run}
     votes = any(isinstance(x, wire.Candidate) and _follows(x, stopped) for x in answers.values())
-    is_noted = any(each.run == stopped.run for each in notes.shared(config).values())
-    if votes or is_noted or has_ended(stopped, waiters):
+    is_saved = any((folder / each.file).is_file() for folder, each in shared.items())
+    if votes or is_saved or has_ended(stopped, waiters):
         require_no_handover(Stage.ENDED, False)
+    heard = (each for each in looking.notes_in(answers) if not each.is_provisional)
+    if shared or any(each.run == stopped.run for each in heard):  # A missing one may have saved.
+        require_no_handover(Stage.DRAINED, ends_handover)
     if not (later := overtaking(stopped, waiters)):
         return continuing(stopped.origin, states)
     if is_chosen:
@@ -36,5 +44,6 @@ async def descent_of_recovery(
 
 
 def _follows(candidate: wire.Candidate, stopped: GroupStatus) -> bool:
-    is_provisional = bool(candidate.ballot and candidate.ballot.note.is_provisional)
-    return candidate.run == stopped.run and not is_provisional
+    if candidate.ballot:
+        return candidate.ballot.has_copy_of(stopped.run)
+    return candidate.run == stopped.run

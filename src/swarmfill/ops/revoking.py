@@ -33,6 +33,8 @@ class Outcome:
     """The addresses of members, standbys and joiners, by name."""
     known: set[str] = field(default_factory=set)
     """Every worker that anybody knew of, the revoked included."""
+    lost: dict[str, str] = field(default_factory=dict)
+    """The last addresses of those that the group had lost sight of, and that are still silent."""
 
 
 async def look(
@@ -44,13 +46,17 @@ async def look(
     return await survey(addresses, credentials, errors, _PATIENCE_S)
 
 
-def silent(seen: Mapping[str, Status], errors: Mapping[str, SwarmfillError]) -> list[str]:
-    """The given addresses at which a worker may be alive that the group has lost sight of."""
-    accounted = {*places(seen).values()}
+def silent(
+    given: Iterable[str], seen: Mapping[str, Status], errors: Mapping[str, SwarmfillError]
+) -> list[str]:
+    """The given addresses at which a worker may be alive that nobody names."""
+    groups = [each.group for each in present(seen).values()]
+    accounted = {each.address for group in groups for each in group.members}
+    accounted |= {each.address for status in seen.values() for each in status.group.learners}
     return [
         address
-        for address, error in errors.items()
-        if not (address in accounted or isinstance(error, NobodyListens | Outsider))
+        for address in dict.fromkeys(given)
+        if address not in accounted and _may_be_alive(errors.get(address))
     ]
 
 
@@ -84,10 +90,9 @@ async def spread(
     others = {each.name: address for address, each in seen.items() if each.name not in going}
     give_up_at, is_last = time.monotonic() + CONFIRM_S, False
     await _tell(others, signed, credentials, outcome)
-    learners = {x.name: x.address for each in seen.values() for x in each.group.learners}
-    learners |= {
-        name: address for name, address in others.items() if not seen[address].group.member
-    }
+    # A member that is dropped for its silence meanwhile still holds a copy.
+    learners = places(present(seen)) if any(map(_is_live, seen.values())) else {}
+    learners |= {x.name: x.address for each in seen.values() for x in each.group.learners} | others
     for workers in runs.values():
         learners = await _spread_in(workers, signed, credentials, outcome) | learners
     # Until they know, the revoked go on serving the run's state to each other.
@@ -105,10 +110,40 @@ async def spread(
         fed, gone = await _tell(others | learners, signed, credentials, outcome)
         learners = fed | {name: at for name, at in learners.items() if name not in gone}
         await asyncio.sleep(_AGAIN_S if learners.keys() - outcome.confirmed else 0)
+    await _seek_the_lost(signed, credentials, outcome)
     outcome.unconfirmed |= learners
     outcome.enforced &= not learners
     outcome.shut_out = sorted(filter(signed.covers, outcome.known))
     return outcome
+
+
+async def _seek_the_lost(signed: Revocations, credentials: Credentials, outcome: Outcome) -> None:
+    """One that is cut off from the group may be in the operator's reach."""
+    lost = {
+        name: address
+        for name, address in outcome.lost.items()
+        if name not in outcome.known and not signed.covers(name)
+    }
+    notice = Share(b"", tuple(signed.entries))
+    answers, errors = await ask_all(lost.values(), credentials, notice, Shared, _PATIENCE_S)
+    _note_confirmed(answers.values(), signed, outcome)
+    outcome.known.update(outcome.confirmed)
+    outcome.lost = {
+        name: address
+        for name, address in lost.items()
+        if name not in outcome.confirmed and _may_be_alive(errors.get(address))
+    }
+
+
+def _may_be_alive(error: SwarmfillError | None) -> bool:
+    return not isinstance(error, NobodyListens | Outsider | None)
+
+
+def _note_confirmed(answers: Iterable[Shared], signed: Revocations, outcome: Outcome) -> None:
+    for shared in answers:
+        outcome.lost.update(shared.lost)
+        if trust.has_all(shared, signed.entries):
+            outcome.confirmed.update(shared.holders)
 
 
 async def _tell(
@@ -120,9 +155,7 @@ async def _tell(
     """
     notice = Share(b"", tuple(signed.entries))
     answers, errors = await ask_all(workers.values(), credentials, notice, Shared, _PATIENCE_S)
-    for shared in answers.values():
-        if trust.has_all(shared, signed.entries):
-            outcome.confirmed.update(shared.holders)
+    _note_confirmed(answers.values(), signed, outcome)
     gone = {name for name, at in workers.items() if isinstance(errors.get(at), NobodyListens)}
     return dict(pair for each in answers.values() for pair in each.learners), gone
 

@@ -94,7 +94,9 @@ class Revoker:
         credentials: Credentials,
         members: Callable[[], Sequence[str]],
         learners: Callable[[], Iterable[tuple[str, str]]] = tuple,
+        lost: Callable[[], tuple[tuple[str, str], ...]] = tuple,
     ) -> None:
+        self._lost = lost
         self._credentials, self._members, self._learners = credentials, members, learners
         self._holders: tuple[bytes, set[str]] = b"", set()
         """Who has shown this digest. It is all that tells of a worker that cannot be dialled."""
@@ -152,7 +154,8 @@ class Revoker:
             news, holders = () if same else entries, {*self._holders[1]}
             learners = fed | dict(self._learners())
             if not request.spread:
-                return Shared(news, int(same), (), (*holders,), (*learners.items(),))
+                lost = () if request.digest else self._lost()  # Only a command has use for them.
+                return Shared(news, int(same), (), (*holders,), (*learners.items(),), lost)
             push = Share(digest, entries)
             told, errors = await ask_all(members, self._credentials, push, Shared, _PATIENCE_S)
             learners.update(pair for each in told.values() for pair in each.learners)

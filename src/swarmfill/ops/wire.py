@@ -57,6 +57,10 @@ class Ballot(msgspec.Struct, frozen=True):
     note: Note
     has_copy: bool
 
+    def has_copy_of(self, run: str) -> bool:
+        """The note is written first, so it alone does not show that the state was saved."""
+        return self.has_copy and self.note.run == run
+
 
 class Candidate(Message, frozen=True):
     """This worker waits for the votes to found the next run, after a handover has ended `run`."""
@@ -226,6 +230,8 @@ class Shared(Message, frozen=True):
     """The workers that are known to enforce every entry of the one that answers."""
     learners: tuple[tuple[str, str], ...] = ()
     """The names and addresses of the standbys and joiners that these know of."""
+    lost: tuple[tuple[str, str], ...] = ()
+    """Likewise for the workers that they have lost sight of, which may only be cut off."""
 
 
 class Refused(Message, frozen=True):

@@ -19,9 +19,11 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
+from swarmfill.descent import Origin
 from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
+from swarmfill.ops import notes
 from swarmfill.ops.notes import Note
 from swarmfill.state import condition, parity, restoring
 from swarmfill.state.layout import State
@@ -435,6 +437,9 @@ def found(
     founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
     engine.run(engine.life.found(founding))
     ancestry.note_founded()
+    if descent.given_up and (run := engine.life.run):
+        with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
+            notes.note_run(notes.home_of(config, engine.life.name), Origin(run, descent))
     return Worker(engine, state)
 
 

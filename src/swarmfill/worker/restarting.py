@@ -33,8 +33,9 @@ def should_restore(config: Config, checkpoint: Path | str) -> bool:
 def should_found(config: Config, closed: bool = False) -> bool:
     """For a worker that a person has told to found. False if a neighbor is in a live run.
 
-    With `closed` neighbors, it waits for each that may be paused or cut off. The next `found` then
-    looks once more, and joins any run that has begun since. It gives up a pending handover.
+    It waits for each that is alive but cannot be asked, and with `closed` neighbors for each that
+    may be paused or cut off. The next `found` then looks once more, and joins any run that has
+    begun since. It gives up a pending handover.
     """
     seen = starts.run(_seen_by_founder(config, Credentials.load(config.credentials), closed))
     if seen is not None:
@@ -65,13 +66,13 @@ async def _seen_by_founder(
                 log.warning(starts.JOINS_INSTEAD, address)
                 return None
         silent = sorted(at for at, x in errors.items() if not isinstance(x, wire.NobodyListens))
-        if not (closed and silent):
-            theirs = looking.notes_in(answers)
-            return [*looking.states_in(answers), *(run for x in theirs for run in x.origins)]
+        if not (silent := silent if closed else sorted(wire.refusals(errors))):
+            return looking.runs_in(answers)
         if silent != said:
             log.warning(
                 "This machine waits to found, since %s may still hold a run. If one is gone for "
-                "good, take it off every list of neighbors.",
+                "good, take it off every list of neighbors. %s",
                 ", ".join(said := silent),
+                errors[silent[0]],
             )
         await asyncio.sleep(_LOOK_S)

@@ -110,6 +110,8 @@ class _Entry:
             return self._join_members(
                 members, self._config.reuse_state, trained=not self._ways.standby
             )
+        if held and (last := notes.last_run(notes.home_of(self._config, self._credentials.name))):
+            start.seen = (*start.seen, last)
         if not note:
             if held and held.is_restored and self._config.neighbors and not is_asked:
                 self._spare_live_run(held)

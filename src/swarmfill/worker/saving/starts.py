@@ -51,7 +51,7 @@ class ClosedJob(NamedTuple):
             lambda wanted: in_background(lambda: holdings.read(wanted)),
             self.can_found,
             voter,
-            notes.last_run(folder) if folder else None,
+            notes.last_run(notes.home_of(config, credentials.name)),
         )
         with self.listen(config) as listening:
             return run(waiter.run(listening))

@@ -12,7 +12,7 @@ from swarmfill.group.events import Notice
 from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.ops import handover, notes
+from swarmfill.ops import handover
 from swarmfill.ops.admin import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
@@ -41,7 +41,7 @@ async def run(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
-        if folder := notes.folder_of(config, credentials.name):
-            tasks.create_task(handover.keep_note(folder, group))
+        tasks.create_task(handover.keep_note(config, credentials.name, group))
+        if config.handover_folder is not None:
             tasks.create_task(handover.watch_for_missed_end(config, credentials, group, tell))
         listener.start()
