@@ -68,6 +68,44 @@ def test_a_sum_that_its_gradients_cannot_have_given_is_left_out(
     assert "cannot have given" in caplog.text
 
 
+def test_a_sum_is_repeated_if_a_contributor_dies_before_it_reports_its_checksum(
+    tmp_path, monkeypatch
+):
+    flipped, checksum, ship = [], exchanger.SumJob.checksum.fget, exchanger.SumJob.ship
+    spoiled_step, summed = -1, set()
+
+    def shipped(job, *limits, **named):
+        for stripe, _, own in job.circuit._ships:
+            start, stop, parent, *_ = job.exchange.duties[stripe]
+            if job.exchange.step == spoiled_step and not (own or parent or flipped):
+                flipped.append(job.exchange.plan.attempt)
+                np.frombuffer(job.update[start:stop], np.float32)[0] = 1.5
+        return ship(job, *limits, **named)
+
+    def reported(job):
+        if job.exchange.step == spoiled_step and job.summed:
+            summed.add(job.exchange.me.name)
+        is_lost = (job.exchange.me.name, job.exchange.step) == ("w3", spoiled_step)
+        return None if is_lost else checksum(job)
+
+    async def play():
+        nonlocal spoiled_step
+        group = rig.Group(tmp_path, values=100_000)
+        *others, last = await group.found(3, striped_bytes=4)
+        spoiled_step = last.step + 3
+        await group.until(lambda: len(summed) == 3 or last.step > spoiled_step)
+        last.kill()
+        await group.train(others)
+        for worker in others:
+            worker.kill()
+        return [each for worker in others for each in worker.steps.values()]
+
+    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
+    monkeypatch.setattr(exchanger.SumJob, "checksum", property(reported))
+    totals = [np.frombuffer(each.payload, np.float32) for each in uvloop.run(play())]
+    assert flipped and all(len(np.unique(each)) <= 1 for each in totals)
+
+
 def flip_in_waiting_rows(monkeypatch, flip):
     add = exchanger.SumJob.add
 

@@ -385,6 +385,8 @@ class TooOld(Message, frozen=True):
 
 
 class RequestKind(enum.IntEnum):
+    INHERIT = -1
+    """A former member holds the state, and is to be admitted if no other would be left."""
     ADMIT = 0
     RANK = 1
     RESIGN = 2

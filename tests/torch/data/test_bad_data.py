@@ -16,7 +16,7 @@ import pytest
 import torch
 from torch.utils.data import Subset, get_worker_info
 
-from swarmfill import Commit, Sampler, WorkerClosed, restore
+from swarmfill import Commit, Sampler, restore
 from swarmfill.group.events import IN_ORDER
 from swarmfill.torch import DiLoCo, Replica
 from swarmfill.torch.data import loader
@@ -262,9 +262,6 @@ def test_a_collate_fn_that_drops_unreadable_samples_hides_no_outage(monkeypatch)
     assert reader.load(0, 1, 0).tolist() == list(range(2000, 2008))
 
 
-@pytest.mark.xfail(
-    strict=False, raises=WorkerClosed, reason="journal/bugs/leaver-ends-its-live-partner.md"
-)
 def test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker(configs, caplog):
     members = [job(None) for _ in range(2)]
 

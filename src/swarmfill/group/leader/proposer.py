@@ -187,7 +187,8 @@ class Leader:
         review = bool(self.roll.called) or (calm and now - self._reviewed_at > _REVIEW_S)
         review |= not view.started and self._is_full(view.members)
         review |= settled and self.inquiry.mediator() is not None
-        if not (stepping or urgent or evicted or self._requests or review):
+        is_asked = len(self._requests) > len(self._requesting(RequestKind.INHERIT))
+        if not (stepping or urgent or evicted or is_asked or review):
             return None
 
         roles = self._roles(round, selection, self._removals(evicted, stepping, round))
@@ -296,6 +297,7 @@ class Leader:
             name: request.member
             for name, (request, _, last_at) in self._requests.items()
             if name not in after.members and name not in self._context.view.members
+            if request.kind is RequestKind.ADMIT
             if now - last_at < _REQUEST_S and self._open(request)
         }
         if not 0 < len(fresh) <= MAX_MEMBERS - len(after.members):
@@ -326,7 +328,7 @@ class Leader:
         """Whether it could be granted now."""
         view, member = self._context.view, request.member
         holder = view.members.get(member.name)
-        if request.kind == RequestKind.ADMIT:
+        if request.kind in (RequestKind.ADMIT, RequestKind.INHERIT):
             if self._context.far_behind(request.index) or self._undone(request):
                 return False
             return holder is None or (holder != member and holder.incarnation == request.replaces)
@@ -521,6 +523,8 @@ class Leader:
         """A leaver with children goes with a step if one comes soon, and relays until then."""
         context, offered = self._context, round.collection.contributors
         leavers = self._requesting(RequestKind.LEAVE)
+        if {*evicted, *leavers} >= context.view.members.keys() and self._expects_heir():
+            leavers = [name for name in leavers if self._waited_s(name) > _RIDE_S]
         resigning = [
             name for name in self._requesting(RequestKind.RESIGN) if self._hangs(name, offered)
         ]
@@ -540,6 +544,20 @@ class Leader:
             return stepping or self._waited_s(name) > _RIDE_S or not context.topology.children(name)
 
         return tuple(dict.fromkeys((*evicted, *filter(may_go, (*leavers, *resigning)))))
+
+    def _heirs(self) -> tuple[Member, ...]:
+        """The former members that take the run over from the last one."""
+        context = self._context
+        if context.view.stage is Stage.ENDED or context.view.split:
+            return ()
+        asking = (self._requests[n].request.member for n in self._requesting(RequestKind.INHERIT))
+        return tuple(filter(context.peers.trusts, asking))
+
+    def _expects_heir(self) -> bool:
+        """A live worker has been dropped, perhaps so lately that its request is on its way."""
+        peers = self._context.peers
+        found = (peers.table.get(each.address) for each in self._context.view.outcasts)
+        return not self._heirs() and any(p and peers.hears(p) and not p.refused for p in found)
 
     def _last_doors(self, resigning: list[str], going: set[str]) -> list[str]:
         """Undialable members may reach each other only through one that can be dialled, and a
@@ -598,7 +616,7 @@ class Leader:
             if name in members or (fits and len(members) < MAX_MEMBERS):
                 members[name] = member
                 admitted.append(member)
-        return tuple(admitted)
+        return tuple(admitted) if members else self._heirs()
 
     def _roles(
         self,

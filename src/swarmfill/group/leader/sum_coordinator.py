@@ -118,6 +118,7 @@ class SumCoordinator:
             contributors = int.from_bytes(plan.contributors, "little")
             receivers = int.from_bytes(plan.receivers, "little")
             held = attempts.headway.summed is not None and not contributors & ~wanted
+            held = held and bool(attempts.checksums())  # One that cannot be checked is not used.
             awaited = receivers & present & ~attempts.holders & ~self._cut
             # Whoever holds another total than the leader's gives it up, so that one must be right.
             others = attempts.holders & ~self._mask([context.me.name])
@@ -246,8 +247,6 @@ class SumCoordinator:
         could rest, or those who hold it might all leave. Some sums need everybody's rates."""
         context = self._context
         if (context.active & ~round.attempts.holders).bit_count() > self._slow_links.most_resting():
-            return False
-        if not round.attempts.checksums():
             return False
         if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
             return False

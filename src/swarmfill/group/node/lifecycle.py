@@ -28,6 +28,7 @@ class Requester:
     def __init__(self, context: Context, trainer: TrainerWatch, stalls: Stalls) -> None:
         self._context, self._trainer, self._stalls = context, trainer, stalls
         self.admitting = False
+        self.has_been_member = False
         self.is_promoted = False
         """Its trainer has asked to enter, and not only to vote."""
         self.removed_at: int | None = None
@@ -69,7 +70,7 @@ class Requester:
     def _request_kind(self) -> RequestKind | None:
         context = self._context
         if not context.member:
-            return RequestKind.ADMIT if self.admitting and not self._leaving_since else None
+            return None if self._leaving_since else self._entry_kind()
         if self._leaving_since:
             return RequestKind.LEAVE
         if self._trainer.hung or self._trainer.is_overdrawn or self._blocks_audit_result():
@@ -78,6 +79,14 @@ class Requester:
         may_train = self._trainer.alive and not self._trainer.repairing
         may_train |= self.is_promoted and context.me.standby and not context.view.started
         return RequestKind.RANK if may_train and not context.ranked else None
+
+    def _entry_kind(self) -> RequestKind | None:
+        """A trainer that was dropped for being late cannot ask to come back until it wakes."""
+        if self.admitting:
+            return RequestKind.ADMIT
+        report = self._context.root_report
+        is_heir = self.has_been_member and report and not report.disputes
+        return RequestKind.INHERIT if is_heir else None
 
     def _blocks_audit_result(self) -> bool:
         """A member in mid-repair has no root to give, and its repair may wait for that audit

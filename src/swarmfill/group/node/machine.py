@@ -447,6 +447,7 @@ class Node:
         if phase is not self.phase and phase not in TRANSITIONS[self.phase]:
             raise RuntimeError(f"A node cannot go from {self.phase.name} to {phase.name}.")
         self.phase = phase
+        self._requester.has_been_member |= phase is Phase.MEMBER
 
     def _reset(self, sources: tuple[str, ...]) -> None:
         """Whatever this worker promised, it did so as an incarnation that ends here."""
