@@ -328,6 +328,8 @@ class Engine:
         if is_sound and self._published_step != self._founded_step:
             with _attempt("write a rescue file"):
                 self.rescue.keep_last_copy(self.sidecar.leave)
+                if self._saver.is_unsaved and self.sidecar.leave_ahead(life.step):
+                    self.rescue.keep_for_heirs()
 
     def bid_farewell(self, batch_seed: int | None = None) -> None:
         """Tells the group that no batch is to blame for this worker's going, or which one is.

@@ -9,6 +9,7 @@ from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     group,
     hosts,
+    listen,
     next_step,
     run_briskly_until,
     slow_down,
@@ -241,6 +242,16 @@ def test_leavers_hand_over_within_their_notice_to_a_hidden_heir_whose_uplink_is_
         world.leave(name)
     world.timeline.run(LEAVE_S)
     assert {*view(world).voters} <= {"h3", "h4"}
+
+
+@pytest.mark.parametrize("others", ["", "a"])
+def test_a_leaver_soon_tells_its_trainer_if_nobody_who_stays_has_its_step(others):
+    world = group("a" + others, update_bytes=4_000_000)
+    _, step = with_a_slow_standby(world, 0.002)
+    said = listen(world)
+    world.leave("w0")
+    world.timeline.run(1.5)
+    assert said(f"Lingering(held_step={step - 1})") == ([] if others else ["w0"])
 
 
 def test_a_kill_loses_what_was_still_queued():

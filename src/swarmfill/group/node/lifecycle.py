@@ -36,7 +36,7 @@ class Requester:
         self.farewell: int | None = None
         self._leaving_since: float | None = None
         self._left = False
-        self._owed_index = -1
+        self._owed_index = self._owed_step = -1
         """The last record that its trainer may have heard of."""
         self._asked_step = -1
         """Since which step nothing but payloads has stood in the way of its leave."""
@@ -52,8 +52,8 @@ class Requester:
     def leave(self, view: View | None) -> None:
         if not self.leaving:
             self._leaving_since = self._taken_at = now = self._context.clock.now
-            self._lingered_at = now + LEAVE_S - _LINGERING_S
-            self._asked_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
+            self._owed_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
+            self._lingered_at, self._asked_step = now, self._owed_step
 
     def see_off(self) -> None:
         context, now = self._context, self._context.clock.now
@@ -64,8 +64,19 @@ class Requester:
             self._left = True
             context.outputs.append(Left())
         elif now - self._lingered_at > _LINGERING_S:
-            self._lingered_at = now
-            context.outputs.append(Lingering())
+            held_step = self._heirs_step()
+            if held_step is not None or now - (self._leaving_since or now) > LEAVE_S:
+                self._lingered_at = now
+                context.outputs.append(Lingering(held_step))
+
+    def _heirs_step(self) -> int | None:
+        """As `Lingering` has it. Another leaver is no member, and asks for no records."""
+        context = self._context
+        if self._owed_step < 0:
+            return None
+        peers = (p for p in context.peers.table.values() if p.state.index >= 0 and not p.refused)
+        steps = [peer.state.step for peer in peers if peer.state.feed or context.is_member(peer)]
+        return max(steps) if steps and max(steps) < self._owed_step else None
 
     def _request_kind(self) -> RequestKind | None:
         context = self._context

@@ -49,8 +49,9 @@ _NOTICED = "A notice of preemption has come while this worker waits for its data
 _HELD_UP = "A notice of preemption has come, and this worker's checkpoint is held up"
 _UNSAVED = "This worker could not save its checkpoint"
 _FAILED = "This worker ends with an error, and knows of no other copy"
+_AHEAD = "This worker leaves, and its last step has yet to reach any worker that stays"
 _ENDING = "ending"
-"""The key of the one file that is written for any of the last four reasons."""
+"""The key of the one file that is written for any of the last five reasons."""
 
 
 def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
@@ -323,6 +324,12 @@ class Rescue:
             self._ended_well = False
             with self._lock:
                 self._write_last(_UNSAVED if self._save_failed else _FAILED)
+
+    def keep_for_heirs(self) -> None:
+        """Writes the state of a leaver, whose sidecar may be killed while it sends the updates."""
+        self._ended_well = False
+        with self._lock:
+            self._write_last(_AHEAD)
 
     def close(self) -> None:
         """A worker that is stopped before it has saved may be meant to restart from its file."""

@@ -64,6 +64,8 @@ class Launcher:
         self._unapplied, self._cap_bytes = deque[tuple[int, int]](), math.inf
         """The step and the size of each update that waits."""
         self._lingered_at = 0.0
+        self._heirs_step: int | None = None
+        self._has_left = self._leaves_copy = False
         self._parted = threading.Event()
         """Set when the sidecar has ended, or stays on only to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
@@ -200,11 +202,18 @@ class Launcher:
 
     def leave(self) -> bool:
         """Leaves the group, and returns whether a member that holds the state is known to stay."""
-        _hang_up(self._commands)
-        with contextlib.suppress(queue.Empty):
-            if copies := self._parting_copies.get(timeout=_EXIT_S):
-                return copies.members > 0
-        return False
+        if not self._has_left:
+            self._has_left = True
+            _hang_up(self._commands)
+            with contextlib.suppress(queue.Empty):
+                if copies := self._parting_copies.get(timeout=_EXIT_S):
+                    self._leaves_copy = copies.members > 0
+        return self._leaves_copy
+
+    def leave_ahead(self, step: int) -> bool:
+        """Leaves the group, and returns whether workers stay that all still lack this step."""
+        self.leave()
+        return self._heirs_step is not None and self._heirs_step < step
 
     def interrupt(self) -> None:
         """Leaves the group, and ends every wait with `WorkerClosed`. Safe from any thread."""
@@ -290,8 +299,8 @@ class Launcher:
                 match news:
                     case pipe.Following():
                         follows += 1
-                    case events.Lingering():
-                        self._lingered_at = time.monotonic()
+                    case events.Lingering(held_step=held_step):
+                        self._lingered_at, self._heirs_step = time.monotonic(), held_step
                         self._parted.set()
                     case pipe.Addresses(members=members):
                         self._addresses.put(members)
