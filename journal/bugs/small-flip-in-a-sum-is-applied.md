@@ -14,11 +14,11 @@ not cancel, the step is taken with no gradient, as for an impossible total.
 A linear checksum of quantized rows needs each owner's rounding residue, which costs more than the hashes and shows no more.
 
 **Cost.** One pass over each float32 gradient and over the leader's total, at 10 GB/s on one core. A quantized sum makes two to four passes
-at 31 GB/s. A leader no longer proposes before it has every contributor's checksum, unless that one has died.
+at 31 GB/s. A leader no longer proposes before it has every contributor's checksum.
 
 **What remains.** A float32 change under 5e-7 × (members + 3) × the sum of the weighted gradients' norms passes for rounding. With five
 members and a million values that is 0.4% of a typical value, and with 160 and 100 million it is 80%, or more where gradients cancel. Also
-unseen are a flip before the sidecar first reads a gradient, one inside a quantized addition, and one in a step whose contributor dies
-before it has reported.
+unseen are a flip before the sidecar first reads a gradient, and one inside a quantized addition. Each is a wrong result of arithmetic that
+only one machine does, like a flip while the gradient is computed, and only doing all of that twice could show it.
 
 **Test.** `tests/group/test_flipped_sums.py`

@@ -4,12 +4,20 @@ Subject: Group. Rank 2. Limit.
 
 **Found by** a model, while it fixed [the loss of a step beside slow heirs](leavers-killed-before-slow-heirs-hear.md).
 
-**How it shows.** Every member with a sound link leaves, and is killed before the last updates have reached those who stay. Those are only
-standbys, members that the sums go without because their links are slow, or members whose links had stood still as if cut. The run goes on from their older step, after `recover`.
+**How it shows.** Every member with a sound link is killed before the last updates have reached those who stay, and none of them leaves a
+file behind. Those who stay are only standbys, members that the sums go without because their links are slow, or members that are cut off.
+The run stops, and goes on from their older step after `recover`.
 
-**Why no rule helps.** The group promises not to wait for a standby, nor for up to a third of its members if their links are slow, nor for one
-that is cut off. So it
-confirms steps that they lack. A notice that is shorter than the crossing of those updates cannot bring them over, and the notice is not
-known beforehand. The leavers stay for as long as bytes move, so only the kill loses them. A save on SIGTERM keeps those steps.
+**No rule can keep those steps.** The group promises not to wait for a standby, nor for up to a third of its members if their links are slow,
+nor for one that is cut off. So it must confirm a step while no byte of it has reached them. At that moment the step exists only on the other
+members' machines. If those are all destroyed then, nothing that is left depends on the step. A notice changes this only if the step can get
+out within it:
+
+- Over the link. The leavers stay for as long as bytes move.
+- To a disk. A leaver [writes a rescue file](leaver-kept-no-file-of-an-unheard-step.md) a second after it closes.
+
+What remains is a notice too short for both, a program that is killed without closing its worker, or a disk that goes with its machine.
+Writing each update to disk before it is confirmed would cover the first two, but an update is of use only with the state before it and the
+program's `apply`, and the guarantees leave the loss of all copies to checkpoints. That was not built.
 
 **Test.** `tests/lab/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued`
