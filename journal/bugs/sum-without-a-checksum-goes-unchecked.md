@@ -8,7 +8,8 @@ Subject: Group. Rank 2. Fixed.
 the wrong total.
 
 **Cause.** The leader gave no entries while one was missing, and no entries add up to nothing. Only the early proposal waited for them. A
-report could also be overtaken by the news that its sender holds the total, so it needed no death.
+report could also be overtaken by the news that its sender holds the total, so it needed no death. A float32 sum with a single
+contributor never had an entry at all.
 
 **Fix.** The leader does not count a total as held until it has every entry. If a contributor dies first, the sum is repeated without it.
 

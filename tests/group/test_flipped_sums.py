@@ -106,6 +106,18 @@ def test_a_sum_is_repeated_if_a_contributor_dies_before_it_reports_its_checksum(
     assert flipped and all(len(np.unique(each)) <= 1 for each in totals)
 
 
+def test_a_lone_contributors_weighted_sum_passes_its_check(tmp_path, caplog):
+    async def play():
+        group = rig.Group(tmp_path)
+        first, second = await group.found(2, striped_bytes=4)
+        first.service.submit(events.Leave())
+        await group.train([second])
+        first.kill(), second.kill()
+
+    uvloop.run(play())
+    assert "cannot have given" not in caplog.text
+
+
 def flip_in_waiting_rows(monkeypatch, flip):
     add = exchanger.SumJob.add
 

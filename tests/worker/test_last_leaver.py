@@ -88,7 +88,7 @@ def test_a_worker_that_was_dropped_for_being_late_trains_on_after_its_partner_ha
 
 
 def test_a_leaver_saves_a_step_that_it_cannot_pass_on(wide, tmp_path, pair):
-    a, b, first, _ = pair
+    a, _, first, _ = pair
     wide.clear()
     try:
         last = a.commit(GRADIENT).step

@@ -211,9 +211,10 @@ class SumJob:
                 place = self.places[stripe, name]
                 terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
             _native.add_up(self.update[start:stop], terms, bits, self.exchange.step)
-            self._added += checksums.of_rows(self.update[start:stop], stripe)
-            self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
-            self._adds_left -= 1
+            if not self.in_place:
+                self._added += checksums.of_rows(self.update[start:stop], stripe)
+                self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
+                self._adds_left -= 1
 
     def hash(self, total: memoryview) -> None:
         """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
