@@ -6,6 +6,7 @@ import logging
 import random
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import msgspec
@@ -15,7 +16,9 @@ import pytest
 import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.descent import continuing
-from swarmfill.ops import choosing, looking, notes, restart
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import choosing, looking, notes, restart, wire
+from swarmfill.ops.voting import Voter
 from swarmfill.ops.wire import Empty, Saved
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -166,6 +169,53 @@ def test_going_back_to_a_kept_file_gives_up_the_founders_last_run(run):
         best = worker.save(run.file.with_name("best.safetensors"))
     assert train_from(best, 5) == train_from(best, 2) == run.file
     assert swarmfill.restore({}, run.file) == 2
+
+
+@pytest.mark.parametrize(
+    ("late", "wait_s", "goes_on"),
+    [("silent", 600, False), ("silent", 0, True), ("waiting", 600, True), ("voting", 600, True)],
+)
+def test_a_handovers_founder_waits_for_a_machine_that_may_be_going_back(
+    run, tmp_path, monkeypatch, late, wait_s, goes_on
+):
+    async def look(*_):
+        return [], {"a:1": waiter.answer(), "b:1": other() if late == "waiting" else None}
+
+    async def receive(_):
+        return wire.AskEmpty(ballot=wire.Ballot("b", note, True) if late == "voting" else None), b""
+
+    async def first_round():
+        await waiter._look_at_storage()
+        await waiter._serve(
+            SimpleNamespace(receive=receive, send=id, peer=SimpleNamespace(name="b"))
+        )
+        return await waiter.round()
+
+    monkeypatch.setattr(looking, "look", look)
+    notes.begin(tmp_path, note := notes.Note("copy", "ab", 9, "a", (), 2, wait_s, "mean", True))
+    voter = Voter(tmp_path, note, own := Credentials.load(run.keys["a"]), True)
+    waiter = restart.Waiter(
+        run.config("a", "a:1", "b:1"), own, lambda _: asyncio.sleep(0, ()), True, voter
+    )
+    assert (asyncio.run(first_round()) is restart.ENTER) == goes_on
+
+
+def test_a_worker_that_is_told_to_go_back_ends_the_vote_of_one_that_starts_later(run, tmp_path):
+    def config(name):
+        own = run.config(name, *addresses.values())
+        return dataclasses.replace(own, listen=addresses[name], handover_folder=tmp_path / name)
+
+    addresses = {name: free_address() for name in "ab"}
+    for name in "ab":
+        folder = notes.folder_of(config(name), name)
+        notes.begin(folder, notes.Note("copy", "ab", 9, "b", (), 2, 600, "mean", True))
+    with ThreadPoolExecutor() as threads:
+        founds = threads.submit(swarmfill.should_found, config("a"), closed=True)
+        restores = threads.submit(swarmfill.should_restore, config("b"), run.file)
+        is_told, is_open = founds.result(), notes.read(folder).is_open
+        with swarmfill.found({}, id, config("a")):
+            assert not restores.result()
+    assert is_told and not is_open
 
 
 def test_a_missing_file_and_an_empty_bucket_hold_no_checkpoint(run, alone, bucket):

@@ -107,9 +107,13 @@ def waiters_in(answers: Answers) -> list[wire.Empty]:
     return [each for each in answers.values() if isinstance(each, wire.Empty)]
 
 
-def notes_in(answers: Answers) -> list[Note]:
+def ballots_in(answers: Answers) -> list[wire.Ballot]:
     waiting = (each for each in answers.values() if isinstance(each, wire.Empty | wire.Candidate))
-    return [each.ballot.note for each in waiting if each.ballot]
+    return [each.ballot for each in waiting if each.ballot]
+
+
+def notes_in(answers: Answers) -> list[Note]:
+    return [each.note for each in ballots_in(answers)]
 
 
 def runs_in(answers: Answers) -> list[Dated]:

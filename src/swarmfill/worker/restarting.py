@@ -11,7 +11,7 @@ from swarmfill.config import Config
 from swarmfill.descent import Dated
 from swarmfill.errors import ConfigError
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, wire
+from swarmfill.ops import looking, notes, wire
 from swarmfill.worker.joining.preparation import own_port
 from swarmfill.worker.saving import starts
 
@@ -56,9 +56,12 @@ async def _seen_by_founder(
     config: Config, credentials: Credentials, closed: bool
 ) -> list[Dated] | None:
     """The runs that the waiting machines know of, or None if one is live."""
-    said = None
+    said, clock = None, asyncio.get_running_loop().time
+    note = notes.read(notes.home_of(config, credentials.name)) if closed else None
+    # The others would go on from the handover during the restore, unless they get this claim.
+    claims_until = clock() + (note.wait_s if note and note.is_open else 0)
     while True:
-        question = wire.AskEmpty(), wire.Message, looking.PATIENCE_S
+        question = wire.AskEmpty(claims=closed), wire.Message, looking.PATIENCE_S
         answers, errors = await wire.ask_all(config.neighbors, credentials, *question)
         looking.require_accepted(credentials, {**answers, **errors})
         for address, group in looking.groups_in(answers).items():
@@ -66,9 +69,10 @@ async def _seen_by_founder(
                 log.warning(starts.JOINS_INSTEAD, address)
                 return None
         silent = sorted(at for at, x in errors.items() if not isinstance(x, wire.NobodyListens))
-        if not (silent := silent if closed else sorted(wire.refusals(errors))):
+        silent = silent if closed else sorted(wire.refusals(errors))
+        if not silent and (len(errors) <= 1 or clock() >= claims_until):  # One is its own address.
             return looking.runs_in(answers)
-        if silent != said:
+        if silent and silent != said:
             log.warning(
                 "This machine waits to found, since %s may still hold a run. If one is gone for "
                 "good, take it off every list of neighbors. %s",
