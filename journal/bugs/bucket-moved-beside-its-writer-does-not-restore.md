@@ -8,7 +8,10 @@ Subject: Operators. Rank 4. Fixed.
 
 **Cause.** The manual's order of copying is right only while nothing writes.
 
-**Fix.** The manual now has the writers stopped first. `restore` still refuses such a folder, since to load an earlier
-step in silence would be a wrong answer.
+**Fix.** At first only the manual changed, to have the writers stopped. Now a reader also passes over a manifest that
+was left behind, and warns with both steps. Three facts must show that: the manifest has no object at all, the next
+checkpoint's note of origin says that its data was copied here, and that data arrived before the manifest. The later step
+is still in the old folder. Data that is missing in any other way may be lost or on its way, and is refused by name as before.
+So is a folder of 22d16f27, whose data has no such notes.
 
-**Test.** `tests/checkpoint/test_buckets.py::test_damage_is_refused_with_nothing_loaded_and_a_new_save_mends_it`
+**Test.** `tests/checkpoint/test_pruning.py::test_a_folder_that_was_moved_beside_its_writer_restores_and_is_saved_on`, and the two after it.

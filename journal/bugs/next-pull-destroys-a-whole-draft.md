@@ -10,7 +10,7 @@ Subject: Operators. Rank 2. Fixed.
 **Cause.** Every pull wrote into `FILE.partial`, whatever that held.
 
 **Fix.** A pull first gives a whole draft a name beside the checkpoint, and stops if it cannot. With room for only two
-files it writes into the draft as before, since [to keep it would stop all pulls](whole-partial-is-deleted.md). No pull
-had reported that step as saved.
+files [that would stop all pulls](whole-partial-is-deleted.md), so there
+[the draft takes the checkpoint's name](whole-draft-goes-with-room-for-two.md).
 
 **Test.** `tests/checkpoint/test_clean_up.py::test_a_pull_that_fails_leaves_the_last_ones_whole_draft`

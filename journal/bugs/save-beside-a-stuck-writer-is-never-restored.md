@@ -11,9 +11,6 @@ Subject: Operators. Rank 1. Fixed.
 reads of both files, so with a large state no freeze was needed.
 
 **Fix.** Such a writer now goes ahead. Only the renaming has to be exclusive, and has a short turn of its own. A writer
-that cannot get even that one keeps a second name for its file, in case the other wakes.
-
-**Cost.** A writer that is frozen between its last check and its rename, and wakes after another has saved, still takes
-the name. The later file then lies beside it.
+that cannot get even that one [makes the other's rename fail](woken-writer-takes-the-name.md), in case it wakes.
 
 **Test.** `tests/checkpoint/test_clean_up.py::test_a_save_beside_a_stuck_writer_takes_the_name`
