@@ -1,12 +1,14 @@
-"""An error in `after_step` ends every worker at once, and the last checkpoint stands."""
+"""An error in a step ends every worker at once. It leaves a rescue file, and the checkpoint."""
 
 import pytest
 import torch
 
 import swarmfill
+from swarmfill import checkpoint, headroom
 from swarmfill.torch import Replica
 from tests.torch.state.components import Box
 from tests.torch.support import Net, loss_of, together
+from tests.worker.rescue_files import rescue_files
 
 
 class Program:
@@ -99,6 +101,54 @@ def test_an_error_in_the_middle_of_a_step_leaves_the_last_checkpoint_whole(confi
         with pytest.raises(swarmfill.WorkerClosed):
             worker.save(path)
     assert path.read_bytes() == before
+
+
+class Scheduled:
+    """Each step takes the rate off the bias. It fails at step 6, `where` it is told to."""
+
+    def __init__(self, where=None):
+        self.model, self.hooked, self._where = torch.nn.Linear(1, 1), [], where
+        for each in self.model.parameters():
+            torch.nn.init.zeros_(each)
+        self.optimizer = Failing(self.model.parameters(), 1.0, momentum=1e-30)
+        schedule = torch.optim.lr_scheduler.StepLR(self.optimizer, 4, 0.5)
+        self.replica = Replica(self.model, self.optimizer, schedule, after_step=self._hook)
+
+    def _hook(self, step):
+        self.hooked.append(step)
+        self.optimizer.armed = (self._where, step) == ("the step", 5)
+        if (self._where, step) == ("a hook", 6):
+            raise ZeroDivisionError
+
+    def run(self, worker):
+        while worker.step < 7:
+            self.model.bias.sum().backward()
+            worker.commit()
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("where", ["a hook", "the step"])
+def test_the_run_goes_on_from_the_half_step_once_somebody_accepts_it(
+    configs, tmp_path, monkeypatch, where, size
+):
+    def loop(index, worker):
+        with pytest.raises(ZeroDivisionError):
+            programs[index].run(worker)
+
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(headroom, "is_in_memory", lambda folder: False)
+    programs, mended = [Scheduled(where) for _ in range(size)], Scheduled()
+    together(configs, [each.replica for each in programs], loop)
+    file, *_ = rescue_files(tmp_path)
+    with pytest.raises(swarmfill.ConfigError, match="a step had failed midway"):
+        swarmfill.restore(mended.replica.state, file)
+    with pytest.raises(swarmfill.ConfigError, match="keep_damage"):
+        checkpoint.mend([file], tmp_path / "saved")
+    saved = checkpoint.mend([file], tmp_path / "saved", keep_damage=True)
+    assert (swarmfill.restore(mended.replica.state, saved), mended.model.bias.item()) == (5, -5)
+    with mended.replica.found(configs[0], step=5) as worker:
+        mended.run(worker)
+    assert (mended.hooked, mended.model.bias.item()) == ([6, 7], -6)
 
 
 @pytest.mark.parametrize("where", ["a hook", "the step"])

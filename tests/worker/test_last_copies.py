@@ -16,12 +16,14 @@ import pytest
 
 import swarmfill
 from swarmfill import headroom
+from swarmfill.checkpoint import mend
 from swarmfill.group import events
 from swarmfill.net import files
 from swarmfill.net.authority import throwaway_run
 from swarmfill.worker.saving import backup, rescue
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
+from tests.checkpoint.folders import limit, steps_in
 from tests.cli.site import eventually
 from tests.ports import free_address
 from tests.worker.rescue_files import rescue_files
@@ -130,15 +132,27 @@ def test_a_worker_whose_sidecar_is_killed_keeps_its_state(machine):
     assert machine.rescued() == [3]
 
 
-def test_a_program_that_never_closes_its_worker_keeps_its_state_too(tmp_path):
+_IN_AN_APPLY = (
+    "began, exiting = threading.Event(), threading.Event()\n"
+    "atexit.register(exiting.set)\n"
+    "before = lambda: (began.set(), exiting.wait(), time.sleep(0.5))\n"
+    "threading.Thread(target=worker.commit, args=[[1.0]], daemon=True).start()\n"
+    "began.wait()"
+)
+
+
+@pytest.mark.parametrize("commit", ["worker.commit([1.0])", _IN_AN_APPLY], ids=["idle", "applying"])
+def test_a_program_that_never_closes_its_worker_keeps_its_state_too(tmp_path, commit):
     program = (
         "import sys, pathlib, numpy, swarmfill.headroom, swarmfill.net.authority as authority\n"
         "swarmfill.headroom.is_in_memory = lambda folder: False\n"
         "keys = authority.throwaway_run(pathlib.Path(sys.argv[1]), 'a')\n"
         "config = swarmfill.Config(credentials=keys['a'], listen='127.0.0.1:0')\n"
-        "w = numpy.zeros(4, 'f')\n"
-        "worker = swarmfill.found({'weights': w}, lambda _: numpy.add(w, 1, out=w), config)\n"
-        "worker.commit([1.0])\n"
+        "import atexit, threading, time\n"
+        "w, before = numpy.zeros(4, 'f'), bool\n"
+        "apply = lambda _: (before(), numpy.add(w, 1, out=w))\n"
+        "worker = swarmfill.found({'weights': w}, apply, config)\n"
+        f"{commit}\n"
         "raise IndexError"
     )
     line, settings = [sys.executable, "-c", program, tmp_path / "keys"], {"TMPDIR": str(tmp_path)}
@@ -231,6 +245,63 @@ def test_a_last_save_gives_up_in_the_end_and_its_rescue_file_stays(machine, monk
         signal.raise_signal(signal.SIGTERM)
         worker.save(machine.folder / "unmounted/checkpoint")
     assert machine.rescued() == [3]
+
+
+def test_a_last_save_that_fails_during_another_threads_apply_writes_its_rescue_file(
+    machine, monkeypatch
+):
+    def slowly(_):
+        began.set()
+        time.sleep(0.5)
+        state["weights"] += 1
+
+    monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0)
+    state, began = new_state(), threading.Event()
+    config = swarmfill.Config(credentials=machine.keys["a"], listen=machine.address)
+    with swarmfill.found(state, slowly, config) as worker, ThreadPoolExecutor() as pool:
+        signal.raise_signal(signal.SIGTERM)
+        pool.submit(worker.commit, [1.0])
+        assert began.wait(60)
+        with pytest.raises(swarmfill.SwarmfillError, match="Cannot write"):
+            worker.save(machine.folder / "unmounted/checkpoint")
+        assert machine.rescued() == [1]
+
+
+@pytest.mark.parametrize("frees_room", [True, False])
+def test_a_last_save_with_no_rescue_file_may_delete_once_after_a_deletion_in_vain(
+    machine, monkeypatch, frees_room
+):
+    def is_saved():
+        with contextlib.suppress(swarmfill.SwarmfillError):
+            return worker.save(file) == file
+        return False
+
+    (file := machine.folder / "disk/file").parent.mkdir()
+    if not frees_room:
+        monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0)
+    with machine.worker() as worker:
+        for _ in range(6):
+            worker.save(file)
+            worker.commit([1.0])
+        with monkeypatch.context() as snapshot:
+            limit(snapshot, file.parent, 0, quota=True)
+            assert not is_saved()
+        megabytes = 5.5 * file.stat().st_size / 2**20 * frees_room
+        limit(monkeypatch, file.parent, megabytes, quota=True)
+        signal.raise_signal(signal.SIGTERM)
+        assert [is_saved() for _ in range(3)] == [frees_room] * 3
+    assert len(steps_in(file.parent)) == 4 + frees_room
+
+
+def test_a_crash_in_an_earlier_step_does_not_replace_a_later_half_step(machine):
+    for step in 2, 9, 4, 4:
+        machine.change = 1
+        with pytest.raises(TypeError), machine.worker(until=step) as worker:
+            machine.change = None
+            worker.commit([1.0])
+    left = enumerate(rescue_files(machine.folder))
+    mended = [mend([path], machine.folder / f"mended{n}", keep_damage=True) for n, path in left]
+    assert sorted(map(step_in, mended)) == [2, 4, 9]
 
 
 def test_a_rescue_files_name_and_that_of_its_folder_are_synced(machine, monkeypatch):

@@ -22,7 +22,7 @@ class Run:
 
     def __init__(self, folder):
         self.folder, self.keys = folder, throwaway_run(folder / "keys", "abc")
-        self.state = {"weights": np.zeros(4, np.float32)}
+        self.state, self.change = {"weights": np.zeros(4, np.float32)}, 1
         self.worker = swarmfill.found(self.state, self.apply_to(self.state), self.config("a"))
 
     def config(self, name, *neighbors):
@@ -30,9 +30,8 @@ class Run:
             credentials=self.keys[name], listen="127.0.0.1:0", neighbors=neighbors
         )
 
-    @staticmethod
-    def apply_to(state):
-        return lambda update: np.add(state["weights"], 1, out=state["weights"])
+    def apply_to(self, state):
+        return lambda update: np.add(state["weights"], self.change, out=state["weights"])
 
     def host(self, name, in_order=False):
         """Gives the rescue files that there were while the visitor was a member."""
@@ -90,10 +89,19 @@ def test_it_is_deleted_when_the_worker_ends_well(run, status, stays):
     with contextlib.suppress(SystemExit), run.worker:
         if status is not None:
             sys.exit(status)
-    count = len(list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*")))
-    if stays and count == 2:
-        pytest.xfail("journal/bugs/failed-worker-leaves-two-rescue-files.md")
-    assert count == stays
+    assert len(list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))) == stays
+
+
+@pytest.mark.parametrize("is_ruined", [False, True])
+def test_a_survivor_that_trains_on_and_fails_replaces_its_file_with_a_sound_state(run, is_ruined):
+    run.host("b")
+    [path], state = rescue_files(run.folder), {"weights": np.zeros(4, np.float32)}
+    first, run.change = swarmfill.restore(state, path), np.nan if is_ruined else 1
+    with pytest.raises(SystemExit), run.worker:
+        run.worker.commit([1.0])
+        sys.exit(3)
+    assert len(rescue_files(run.folder)) == 1 + is_ruined
+    assert swarmfill.restore(state, path) == (first if is_ruined else run.worker.step)
 
 
 @pytest.mark.parametrize("saves", [False, True])

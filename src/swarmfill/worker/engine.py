@@ -69,6 +69,8 @@ MIN_BACKLOG_BYTES = 256 << 20
 _LOOK_FOR_DAMAGE_S = 1.0
 _SAVE_BEGINS_S = 30.0
 """A program that has not begun to save so long after its repair was given up is not going to."""
+_EXIT_WAIT_S = 60.0
+"""How long a program's exit waits for another thread's step or repair to end."""
 _DISPUTED = "This worker stops with a state that may be the right one"
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
 
@@ -114,7 +116,7 @@ _open: weakref.WeakSet[Engine] = weakref.WeakSet()
 def _keep_unclosed() -> None:
     """A program that uses no `with` never closes a worker that an exception passes."""
     for engine in tuple(_open) if _uncaught() else ():
-        engine.keep_last_copy()
+        engine.end_at_exit()
 
 
 class Engine:
@@ -140,7 +142,8 @@ class Engine:
         exact = self._versioning.exact
         self._sealing = Sealing(state, self._versioning, self._pulls) if exact else None
         self._pulls_at_join = self._wire_bytes = 0
-        self._torn = self._was_proven = False
+        self._torn = self._was_proven = self._has_failed_step = False
+        self._driving = threading.RLock()
         self._backup, self._cadence = Backup(), Cadence()
         self.means, self.meter = Means(), TrainingMeter()
         self._told_report: JoinReport | None = None
@@ -240,6 +243,7 @@ class Engine:
         self._waiting_since, has_applied, was_refused = time.monotonic(), False, False
         self._has_begun_repair = False
         self._state_reader.is_lent = False
+        self._driving.acquire()
         try:
             effect = effect or next(flow)
             while True:
@@ -295,6 +299,7 @@ class Engine:
             raise
         finally:
             self._state_reader.is_lent = True
+            self._driving.release()
 
     def close(self) -> None:
         if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
@@ -317,19 +322,34 @@ class Engine:
                 self._sealing = None
             gc.collect()
 
+    def end_at_exit(self) -> None:
+        """A thread that is applying or repairing is interrupted, and then keeps the copy itself."""
+        if self._owner.is_here:
+            self.note_ending()
+            self.sidecar.interrupt()
+            is_ours = self._driving.acquire(timeout=_EXIT_WAIT_S)
+            if self.closed:  # To write the file may take longer.
+                is_ours = is_ours or self._driving.acquire()
+            else:
+                self.keep_last_copy()
+            if is_ours:
+                self._driving.release()
+
     def keep_last_copy(self) -> None:
         """Every end of a worker comes here, while it still has its state."""
         if not self._owner.is_here:
             return
-        _open.discard(self)
         self.note_ending()
         life = self.life
-        is_sound = self._saver.ready and life.held and not life.check.changed
-        if is_sound and self._published_step != self._founded_step:
+        if life.held and not life.check.changed and self._published_step != self._founded_step:
             with _attempt("write a rescue file"):
-                self.rescue.keep_last_copy(self.sidecar.leave)
-                if self._saver.is_unsaved and self.sidecar.leave_ahead(life.step):
-                    self.rescue.keep_for_heirs()
+                if self._saver.ready:
+                    self.rescue.keep_last_copy(self.sidecar.leave)
+                    if self._saver.is_unsaved and self.sidecar.leave_ahead(life.step):
+                        self.rescue.keep_for_heirs()
+                elif self._has_failed_step:
+                    self.rescue.keep_torn(self.sidecar.leave, life.step, self._state)
+        _open.discard(self)
 
     def bid_farewell(self, batch_seed: int | None = None) -> None:
         """Tells the group that no batch is to blame for this worker's going, or which one is.
@@ -721,6 +741,7 @@ class Engine:
             except Exception as error:
                 if partial and not (isinstance(error, SwarmfillError) or is_shortage(error)):
                     raise _Inseparable(error) from error
+                self._has_failed_step = not (torn or self._repairing)
                 raise
             self._torn = torn
         self._versioning.applied(stepped.step, touched)

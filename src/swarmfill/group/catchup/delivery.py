@@ -15,6 +15,7 @@ from swarmfill.group.events import (
     LATEST,
     MAX_NAMED,
     ROW_VALUES,
+    UPDATE_OVERHEAD_BYTES,
     AuditResult,
     Rejected,
     Roots,
@@ -25,8 +26,6 @@ from swarmfill.group.log.records import Update, View
 from swarmfill.group.log.store import Entry
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
-_UPDATE_OVERHEAD_BYTES = 1024
-"""Counted for each update, so that a backlog of empty ones is bounded too."""
 _VOTERS_CAPS = 2
 """A standby gets so many times its cap while it votes, which it stops doing beyond the first."""
 _LAG_S = 10.0
@@ -102,7 +101,7 @@ class Delivery:
             if self._view.roots.parts:
                 self._context.outputs.append(Roots(self._view.roots))
         while entry := log.after(self._view.index):
-            size = len(entry.payload) + _UPDATE_OVERHEAD_BYTES
+            size = len(entry.payload) + UPDATE_OVERHEAD_BYTES
             if entry.record.update:
                 cap_bytes = self._cap_bytes * (_VOTERS_CAPS if self._is_voting_standby() else 1)
                 if self._backlog and self._backlog_bytes + size > cap_bytes:

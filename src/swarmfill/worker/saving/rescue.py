@@ -20,14 +20,17 @@ from pathlib import Path
 import xxhash
 
 from swarmfill import shortage
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint import history
 from swarmfill.checkpoint.copies import Copy
+from swarmfill.checkpoint.draft import target_of
 from swarmfill.checkpoint.locations import Location
 from swarmfill.data.sampler import Sampler
 from swarmfill.descent import are_related
 from swarmfill.errors import StorageFailed, SwarmfillError
 from swarmfill.group import events
 from swarmfill.net import files
-from swarmfill.state.layout import Capture
+from swarmfill.state.layout import Capture, State
 from swarmfill.worker import notice
 from swarmfill.worker.saving import backup
 from swarmfill.worker.saving.saver import Saver
@@ -45,13 +48,19 @@ _MENDING = (
     "If no other worker goes on, `swarmfill.checkpoint.mend` makes a checkpoint of the sound parts "
     "in their files."
 )
+_TORN = "An error has left this worker's state in the middle of a step, with no other copy known"
+_ACCEPTING = (
+    "If no other worker goes on, `swarmfill.checkpoint.mend([FILE], CHECKPOINT, keep_damage=True)` "
+    "accepts it. A run from that does the step again, on top of the part that was done."
+)
+_SAVED = "%s, so its state is saved in %s. `restore` can load that file."
 _NOTICED = "A notice of preemption has come while this worker waits for its data"
 _HELD_UP = "A notice of preemption has come, and this worker's checkpoint is held up"
 _UNSAVED = "This worker could not save its checkpoint"
 _FAILED = "This worker ends with an error, and knows of no other copy"
 _AHEAD = "This worker leaves, and its last step has yet to reach any worker that stays"
 _ENDING = "ending"
-"""The key of the one file that is written for any of the last five reasons."""
+"""Stands for any of the last five reasons."""
 
 
 def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
@@ -59,9 +68,14 @@ def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
 
     The earlier files of its `series` are then thinned out.
     """
-    if path := _write(saver.state_bytes, lambda file: Path(saver.save(file)), reason, series):
-        log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
+    if path := _write_whole(saver, reason, series):
+        _thin_out(path, series)
+        log.warning(_SAVED, reason, path)
     return path
+
+
+def _write_whole(saver: Saver, reason: str, series: bytes) -> Path | None:
+    return _write(saver.state_bytes, lambda file: Path(saver.save(file)), reason, series)
 
 
 def write_damaged(
@@ -70,24 +84,29 @@ def write_damaged(
     capture: Capture,
     damaged: Callable[[], Mapping[str, int]],
     series: bytes = b"",
+    texts: tuple[str, str] = (_DAMAGED, _MENDING),
 ) -> Path | None:
     """Like `write`, for a state whose other tensors may be the only sound ones in the run."""
 
     def save(path: Path) -> Path:
         return saver.save_damaged(path, step, capture, damaged)
 
-    if path := _write(lambda: capture.describe().nbytes, save, _DAMAGED, series):
-        log.warning("%s, so that is saved in %s. %s", _DAMAGED, path, _MENDING)
+    reason, remedy = texts
+    if path := _write(lambda: capture.describe().nbytes, save, reason, series):
+        _thin_out(path, series)
+        log.warning("%s, so that is saved in %s. %s", reason, path, remedy)
     return path
+
+
+def _prefix_of(series: bytes) -> str:
+    return f"{FOLDER_PREFIX}{xxhash.xxh3_64_hexdigest(series)}-" if series else FOLDER_PREFIX
 
 
 def _write(
     state_bytes: Callable[[], int], save_to: Callable[[Path], Path], reason: str, series: bytes
 ) -> Path | None:
-    prefix = f"{FOLDER_PREFIX}{xxhash.xxh3_64_hexdigest(series)}-" if series else FOLDER_PREFIX
-
     def save_on(disk: Path) -> Path:
-        folder = Path(tempfile.mkdtemp("", prefix, disk.resolve()))
+        folder = Path(tempfile.mkdtemp("", _prefix_of(series), disk.resolve()))
         try:
             path = save_to(folder / FILE_NAME)
         except Exception:
@@ -110,13 +129,16 @@ def _write(
         text = "%s, and no rescue file could be written: %s. Point TMPDIR at a disk with room."
         log.warning(text, reason, str(error).rstrip("."))
         return None
-    if series:
-        with contextlib.suppress(OSError):
-            _thin_out(path.parent, prefix)
     return path
 
 
-def _thin_out(latest: Path, prefix: str) -> None:
+def _thin_out(latest: Path, series: bytes) -> None:
+    if series:
+        with contextlib.suppress(OSError):
+            _delete_needless(latest.parent, _prefix_of(series))
+
+
+def _delete_needless(latest: Path, prefix: str) -> None:
     """Deletes a series' files that the latest makes needless, but never the first.
 
     The first shows the dispute as it began, and may hold a state that has since lost.
@@ -130,10 +152,27 @@ def _thin_out(latest: Path, prefix: str) -> None:
     new, copies = Copy.at(latest / FILE_NAME), {file: Copy.at(file) for file in earlier}
     furthest = max(filter(None, copies.values()), key=lambda c: c.contents.step, default=None)
     for file in earlier[1:]:
-        if _is_needless(copies[file], new, furthest):
+        is_reached = _step_in(file) <= _step_in(latest / FILE_NAME)
+        if is_reached and _is_needless(copies[file], new, furthest):
             shutil.rmtree(file.parent, ignore_errors=True)
             text = "Deleted the rescue file %s, which an earlier start of this worker left."
             log.info(text, file)
+
+
+def _step_in(file: Path) -> int:
+    with contextlib.suppress(ValueError):
+        return form.read(form.Stored(file), allow_damaged=True).step
+    return -1
+
+
+def _replace(old: Path, new: Path) -> bool:
+    """Gives a worker's new file the path of its old one, unless the state has gone bad since."""
+    with contextlib.suppress(OSError):
+        ours, theirs = Copy(new), Copy.at(old)
+        if not theirs or (ours.contents.step >= theirs.contents.step and not ours.spoiled(theirs)):
+            files.publish(new, old)
+            new.parent.rmdir()
+    return not new.exists()
 
 
 def _is_needless(old: Copy | None, new: Copy | None, furthest: Copy | None) -> bool:
@@ -178,8 +217,10 @@ class Rescue:
         self._series = series
         self._saver, self._notice, self._standing = saver, heard, standing
         self._lock = threading.Lock()
-        self._files: dict[str, Path] = {}
-        """The rescue files, under `_ALONE` and `_ENDING`."""
+        self._files: list[Path] = []
+        """There is a second only if the state has gone bad, or the first one's disk is full."""
+        self._needs: set[str] = set()
+        """`_ALONE` or `_ENDING`. The files go with the last of them."""
         self._run: bytes | None = None
         self._has_seen_death = self._closed = False
         self.samplers: Callable[[], Iterable[Sampler]] = tuple
@@ -192,8 +233,8 @@ class Rescue:
         self._waiting_since: float | None = None
         self._wait_reason = _NOTICED
         self._was_stopped = False
-        self._passed: Path | None = None
-        """The rescue file that a checkpoint of the program's has followed."""
+        self._is_passed = False
+        """Whether a checkpoint of the program's has followed the last rescue file."""
         self._watching = False
         self._damaged_file: Path | None = None
         self._damaged_step: int | None = None
@@ -214,12 +255,12 @@ class Rescue:
         self._run = standing.run
         if not (standing.member and standing.members == 1):
             self._covers_suspects = False
-            return _ALONE in self._files and standing.members > 1
+            return _ALONE in self._needs and standing.members > 1
         # A suspect batch is retried at the end of its epoch, when the file may be days old.
         faces_suspect = self._faces_suspect()
         self._covers_suspects &= faces_suspect
         is_stale = faces_suspect and not self._covers_suspects
-        is_missing = self._has_seen_death and _ALONE not in self._files
+        is_missing = self._has_seen_death and _ALONE not in self._needs
         return (is_stale or is_missing) and time.monotonic() >= self._retry_at
 
     def review(self) -> None:
@@ -268,6 +309,9 @@ class Rescue:
                 if give_up_at == math.inf:
                     with self._lock:
                         self._write_last(_UNSAVED)
+                    if self._saver.is_unsaved and isinstance(path, Path):
+                        with contextlib.suppress(OSError):
+                            history.allow_one_more(target_of(path))
                     give_up_at = time.monotonic() + LAST_SAVE_S
                     log.warning("This worker tries to save for %.0f s more. %s", LAST_SAVE_S, error)
                 if time.monotonic() >= give_up_at:
@@ -275,10 +319,10 @@ class Rescue:
                 time.sleep(_SAVE_AGAIN_S)
             else:
                 heard.answered, self._save_failed = notices, False
-                self._passed = self._files.get(_ALONE)
-                if notices == heard.count:  # Or the rescue file may be of a later step.
-                    with self._lock:
+                with self._lock:
+                    if notices == heard.count:  # Or the rescue file may be of a later step.
                         self._delete(_ENDING)
+                    self._is_passed = _ENDING not in self._needs
                 return saved
 
     def note_training(self) -> None:
@@ -331,16 +375,23 @@ class Rescue:
         with self._lock:
             self._write_last(_AHEAD)
 
+    def keep_torn(self, leave: Callable[[], bool], step: int, state: State) -> None:
+        """Like `keep_last_copy`, for a state that an error has left between `step` and the next."""
+        if self._has_crashed and not leave():
+            capture = state.capture()
+            damaged = {tensor.name: step for tensor in capture.describe().tensors}
+            texts = _TORN, _ACCEPTING
+            write_damaged(self._saver, step, capture, lambda: damaged, self._series, texts)
+
     def close(self) -> None:
         """A worker that is stopped before it has saved may be meant to restart from its file."""
         was_stopped = self._was_stopped or self._notice.count > self._notice.answered
         with self._lock:
             self._closed, self.samplers = True, tuple
-            for key, path in list(self._files.items()):
-                if self._ended_well and (path == self._passed or not was_stopped):
-                    self._delete(key)
-                else:
-                    log.warning("This worker's rescue file stays: %s.", path)
+            if self._ended_well and (self._is_passed or not was_stopped):
+                self._delete(_ALONE, _ENDING)
+            for path in self._files:
+                log.warning("This worker's rescue file stays: %s.", path)
 
     def _watched_save(self, path: Location, stalled: bool, keeps_up: bool) -> Location:
         def note_piece() -> None:
@@ -356,17 +407,25 @@ class Rescue:
 
     def _write_last(self, reason: str) -> None:
         if self._saver.is_unsaved and not self._closed:
-            self._write(_ENDING, reason, self._series)
+            self._write(_ENDING, reason)
 
-    def _write(self, key: str, reason: str, series: bytes = b"") -> bool:
-        if path := write(self._saver, reason, series):
-            self._delete(key)
-            self._files[key] = path
-        return path is not None
+    def _write(self, need: str, reason: str) -> bool:
+        if not (new := _write_whole(self._saver, reason, self._series)):
+            return False
+        path = next((old for old in self._files if _replace(old, new)), new)
+        self._saver.note_moved(new, path)
+        self._files += [] if path in self._files else [path]
+        self._needs.add(need)
+        self._is_passed = False
+        if need == _ENDING:  # Any other is likely to be deleted again.
+            _thin_out(path, self._series)
+        log.warning(_SAVED, reason, path)
+        return True
 
-    def _delete(self, key: str) -> None:
-        if path := self._files.pop(key, None):
-            self._saver.note_deleted(path)
+    def _delete(self, *needs: str) -> None:
+        self._needs.difference_update(needs)
+        while self._files and not self._needs:
+            self._saver.note_deleted(path := self._files.pop())
             _remove(path)
 
     def _begin_watch(self) -> None:

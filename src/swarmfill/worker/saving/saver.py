@@ -90,9 +90,13 @@ class Saver:
 
     @property
     def is_unsaved(self) -> bool:
-        """Whether the state is whole, and this worker has put that step in no file."""
+        """Whether this worker has put its step in no file. One that is being applied is in none."""
         whole = self._whole
-        return whole is not None and (self._origin()[0], whole[0]) not in self._stored.values()
+        return whole is None or (self._origin()[0], whole[0]) not in self._stored.values()
+
+    def note_moved(self, path: Path, to: Path) -> None:
+        with self._changed:
+            self._stored = {to if at == path else at: held for at, held in self._stored.items()}
 
     def note_deleted(self, path: Path) -> None:
         with self._changed:
@@ -127,6 +131,7 @@ class Saver:
                     step, capture = self._await_whole()
                     run, doubt = self._origin()
                     contents = self._contents(run, step, capture, stalled or bool(doubt), last)
+                    contents = dataclasses.replace(contents, doubted=bool(doubt))
                     source = capture, draft.order(contents.description), contents.description.nbytes
                     reading = Reading(*source, self._changed, self._require_sound, keeps_up)
                     stack.callback(self._end, reading)

@@ -99,7 +99,9 @@ class Launcher:
         return bool(self._failures)
 
     def is_backlog_nearly_full(self) -> bool:
-        return sum(size for _, size in tuple(self._unapplied)) > _NEARLY * self._cap_bytes
+        """It counts one more, since the sidecar holds back an update that would pass the cap."""
+        sizes = [size + events.UPDATE_OVERHEAD_BYTES for _, size in tuple(self._unapplied)]
+        return len(sizes) > 0 and sum(sizes) + max(sizes) > _NEARLY * self._cap_bytes
 
     def require_alive(self) -> None:
         if self._failures:
