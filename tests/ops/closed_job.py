@@ -130,7 +130,10 @@ class Job:
             self.violations.append(f"{names[0]} starts a second run")
         family = parent.run[8:] if parent else self.dice.randbytes(8)
         run = Run(self.dice.randbytes(8) + family, descent, step, parent)
-        if names[0] in self.goes_back:
+        told = filter(None, (notes.read(self.notes(name)) for name in self.goes_back))
+        # Another machine that has the very same state may found the run that was forced.
+        forced = {(each.force.descent.line, each.step) for each in told if each.force}
+        if names[0] in self.goes_back or (descent.line, step) in forced:
             run.replaces = tuple(self.runs.values())
         elif parent:
             chosen = [each for each in self.runs.values() if each.replaces][-1:]

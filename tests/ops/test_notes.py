@@ -2,10 +2,12 @@
 
 import asyncio
 import errno
+import fcntl
 import os
 import random
 import shutil
 import stat
+import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -99,6 +101,24 @@ def test_a_force_lapses_with_time_and_once_the_run_has_gone_on(site):
     assert forced.has_won(forced.note, now_s) and not forced.has_won(forced.note, now_s + 3601)
     forced.weigh([wire.Saved(run_id("s"), 99, int(now_s * 1000) + 5, continuing(NOTE.origin))])
     assert not forced.has_won(forced.note, now_s)
+
+
+def test_updates_take_turns_where_the_file_system_has_no_locks(site, monkeypatch):
+    def unsupported(*_):
+        raise OSError(errno.ENOLCK, "No locks available")
+
+    def slowly(note):
+        time.sleep(0.02)
+        return replace(note, term=note.term + 1)
+
+    folder = site.voter("a").folder
+    monkeypatch.setattr(fcntl, "flock", unsupported)
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda _: notes.update(folder, RUN, slowly), range(8)))
+    assert notes.read(folder).term == 8
+    (folder / "turn").mkdir()  # Its writer was killed.
+    monkeypatch.setattr(notes, "_TURN_S", 0.1)
+    assert notes.update(folder, RUN, slowly).term == 9
 
 
 def test_a_second_undo_covers_all_that_the_first_gave_up(site):

@@ -25,6 +25,7 @@ from tests.ops.closed_job import Job
 log = logging.getLogger(__name__)
 
 SEEDS = range(*map(int, os.environ.get("SWARMFILL_SEQUENCES", "0:24").split(":")))
+ONCE_FAILED = 224, 315, 429, 448, 911
 
 
 class Story(Job):
@@ -201,7 +202,7 @@ class Story(Job):
                 await machine.kill()
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *ONCE_FAILED}))
 def test_any_sequence_ends_in_one_run_from_the_right_state(seed, tmp_path, monkeypatch, caplog):
     story, loop = Story(tmp_path, random.Random(seed)), stage.Loop()
     story.said = caplog

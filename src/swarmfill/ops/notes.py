@@ -9,6 +9,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from urllib.parse import quote
@@ -23,7 +24,8 @@ from swarmfill.group.events import Reduction
 from swarmfill.net import files
 
 _NOTE, _PROVISIONAL, _LOCK, _SAVED = "handover.json", "draining", "lock", "saved-since"
-_ENTERED = "entered"
+_ENTERED, _TURN = "entered", "turn"
+_TURN_S, _TURN_LOOK_S = 30.0, 0.01
 PROVISIONAL = -1
 """The `term` of a note that is written before the run has ended."""
 _FORCE_LASTS_S = 3600.0
@@ -265,13 +267,37 @@ def _locked(folder: Path) -> Iterator[None]:
     try:
         with contextlib.suppress(PermissionError):  # Root may make it for a service.
             os.fchmod(descriptor, 0o666)
+        turn: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
         except OSError as error:  # Some cluster file systems have no locks.
             if error.errno not in (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP):
                 raise
-        yield
+            turn = _turn(folder / _TURN)
+        with turn:
+            yield
     finally:
         with contextlib.suppress(OSError):  # A fork would hold it on.
             fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _turn(mark: Path) -> Iterator[None]:
+    """Making a folder is atomic everywhere. One that stays unchanged is a killed writer's."""
+    seen, since = None, 0.0
+    while True:
+        with contextlib.suppress(FileExistsError):
+            mark.mkdir()
+            break
+        with contextlib.suppress(FileNotFoundError):
+            if seen != (made := mark.stat().st_mtime_ns):
+                seen, since = made, time.monotonic()
+            elif time.monotonic() - since > _TURN_S:
+                mark.rmdir()
+        time.sleep(_TURN_LOOK_S)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            mark.rmdir()

@@ -107,7 +107,9 @@ class Voter:
 
     def hear(self, ballot: wire.Ballot, stands: bool = False) -> None:
         theirs = ballot.note
-        if self.note.is_followed_by(theirs):
+        force = self.note.force
+        is_undone = force and force.is_fresh(time.time()) and force.covers(theirs.origin)
+        if self.note.is_followed_by(theirs) and (theirs.is_open or not is_undone):
             self.change(Note.spent)
         if theirs.run == self.note.run and ballot.name != self.name and not theirs.is_provisional:
             if theirs.votes and theirs.voted_for:

@@ -124,7 +124,8 @@ class _Entry:
                 raise NoRunFound("`take-over --force` has just named this worker. Start it again")
             return stored.spent()
 
-        start.seen = (*start.seen, *note.origins)
+        copy = replace(note.origin, time_ms=int(written_at_s(self._folder, note) * 1000))
+        start.seen = (*start.seen, *note.origins, copy)
         notes.update(self._folder, note.run, use_up)
         with self._restoring_if_refused(note):
             return found()
