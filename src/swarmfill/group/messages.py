@@ -23,6 +23,7 @@ MAX_NAMED_LEARNERS = 256
 """The most learners that one heartbeat names."""
 MAX_CLOGGED = 32
 MAX_DIGESTS = 4
+TOKEN_BYTES = 16
 ANY_BYTES = 1 << 62
 Attempt = tuple[Count, Ballot, Count]
 """The record after which it was begun, its leader's ballot, and a count. The highest holds."""
@@ -337,7 +338,8 @@ class Aside(Message, frozen=True):
     """The receiver's next record, if that has no update."""
     probe: tuple[Text, ...] = ()
     present: Count = 0
-    """These two are as in `PeerState`."""
+    call: Count = 0
+    """These three are as in `PeerState`."""
 
 
 class Start(Message, frozen=True):
@@ -484,6 +486,12 @@ class Shipping(Message, frozen=True):
     sink: Serial
 
 
+class CallBack(Message, frozen=True):
+    """Between drivers: dial the sender with this token, and serve that connection as a caller's."""
+
+    token: Annotated[bytes, msgspec.Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
+
+
 class Fingerprints(Message, frozen=True):
     """Between trainers, for naming what differs. Nothing depends on its arrival."""
 
@@ -503,6 +511,7 @@ Body = (
     | Moved
     | Probing
     | Shipping
+    | CallBack
     | Fingerprints
 )
 

@@ -184,19 +184,22 @@ class Listener:
                 loop.call_later(1.0, self._resume)
                 return
             sock.setblocking(False)
-            if self._hand_over_raw(sock):
-                continue
-            handshakes += 1
-            if tcp.window_segments(sock) >= tuning.FIRST_WINDOW_SEGMENTS:
-                tcp.pace(sock, tuning.START_BYTES_PER_S)
-            if len(self._strangers) >= self._max_strangers:
-                oldest = next(iter(self._strangers))
-                del self._strangers[oldest]
-                oldest.cancel()
-            task = loop.create_task(self._serve(sock))
-            self._strangers[task] = None
-            self._tasks.add(task)
-            task.add_done_callback(self._forget)
+            if not self._hand_over_raw(sock):
+                handshakes += 1
+                self.adopt(sock)
+
+    def adopt(self, sock: socket.socket) -> None:
+        """Serves a non-blocking socket like one that it has accepted."""
+        if tcp.window_segments(sock) >= tuning.FIRST_WINDOW_SEGMENTS:
+            tcp.pace(sock, tuning.START_BYTES_PER_S)
+        if len(self._strangers) >= self._max_strangers:
+            oldest = next(iter(self._strangers))
+            del self._strangers[oldest]
+            oldest.cancel()
+        task = asyncio.create_task(self._serve(sock))
+        self._strangers[task] = None
+        self._tasks.add(task)
+        task.add_done_callback(self._forget)
 
     def _hand_over_raw(self, sock: socket.socket) -> bool:
         """A crowd dials thousands of streams. One whose preamble has come needs no task."""

@@ -78,6 +78,9 @@ class Connection:
     ) -> None:
         self.link, self.address, self.streams, self._deliver = link, address, streams, deliver
         self.opened_at = self.knocked_at = self._refreshed_at = now = time.monotonic()
+        self.was_accepted = False
+        self.aside: Envelope | None = None
+        """The last that was to overtake it. A peer that cannot be dialled comes to fetch it."""
         self._largest_bytes = 0
         self._unconfirmed: dict[int, tuple[memoryview, bytes]] = {}
         """Each payload, with the key of the streams that it was given to."""

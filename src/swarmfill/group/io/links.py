@@ -57,14 +57,14 @@ class Hello(Message, frozen=True):
 
 
 class Errand(Message, frozen=True):
-    """The only message of a connection that is made to overtake the link."""
+    """The only message, either way, of a connection that is made to overtake the link."""
 
     address: Text
     envelope: Envelope
 
 
 _First = Hello | Early | Errand
-_HELLO = msgspec.msgpack.Decoder(Hello)
+_HELLO, _ERRAND = msgspec.msgpack.Decoder(Hello), msgspec.msgpack.Decoder(Errand)
 _FIRST: msgspec.msgpack.Decoder[_First] = msgspec.msgpack.Decoder(_First)
 
 
@@ -104,6 +104,8 @@ class Links:
         if self._closed:
             return
         if isinstance(envelope.body, Aside):
+            for connection in self._open.get(address, [])[:1]:
+                connection.aside = envelope
             self._spawn(self._run_errand(address, envelope))
             return
         if "#" in address and address not in self._open:
@@ -155,6 +157,10 @@ class Links:
     def rtt_s(self, address: str) -> float:
         connections = self._open.get(address)
         return connections[0].link.rtt_s if connections else 0.0
+
+    def has_called(self, address: str) -> bool:
+        """Whether a link is open that the worker at this address has dialled."""
+        return any(each.was_accepted for each in self._open.get(address, ()))
 
     def sound(self, address: str) -> float:
         """The queue on the way there, in seconds. Infinite while it is not known."""
@@ -211,8 +217,9 @@ class Links:
         async with asyncio.timeout(HANDSHAKE_S):
             first, _ = await link.receive(_FIRST)
         if isinstance(first, Errand):
-            if link.peer.name in (c.link.peer.name for c in self._open.get(first.address, ())):
-                self._receiver.on_message(first.address, link.peer.name, first.envelope, b"")
+            if (connection := self._take_errand(link, first)) and connection.aside:
+                link.send(Errand(self._address, connection.aside))
+                connection.aside = None
             return
         if not isinstance(hello := first, Hello):
             with holding(link):
@@ -293,7 +300,16 @@ class Links:
         ):
             link.send(Errand(self._address, envelope))
             # The peer hangs up first, or a reset could overtake the message.
-            await asyncio.wait_for(link.receive(_HELLO), HANDSHAKE_S)
+            async with asyncio.timeout(HANDSHAKE_S):
+                self._take_errand(link, (await link.receive(_ERRAND))[0])
+
+    def _take_errand(self, link: Link, errand: Errand) -> Connection | None:
+        """Returns the link that it has overtaken. Without one, the errand is ignored."""
+        for connection in self._open.get(errand.address, ()):
+            if connection.link.peer.name == link.peer.name:
+                self._receiver.on_message(errand.address, link.peer.name, errand.envelope, b"")
+                return connection
+        return None
 
     async def _knock(self, connection: Connection) -> None:
         """Across a cut, TCP tries ever more rarely, and may not notice a heal for many seconds.
@@ -332,6 +348,7 @@ class Links:
     ) -> None:
         refused = False
         connection = Connection(link, address, self._streams_to(address), self._deliver)
+        connection.was_accepted = hello is not None
         self._served.add(connection)
         try:
             token = connection.streams.token

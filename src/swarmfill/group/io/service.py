@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import gc
 import math
@@ -21,6 +22,7 @@ from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Stepped
 from swarmfill.group.exchange import Exchange
+from swarmfill.group.io.call_backs import CallBacks
 from swarmfill.group.io.dialing import Dials, knock
 from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
@@ -28,6 +30,7 @@ from swarmfill.group.io.turns import Turns
 from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import (
+    CallBack,
     Disconnect,
     Envelope,
     Examine,
@@ -98,6 +101,7 @@ class GroupService:
         self._node.context.take = self._take_touched
         self._touchers = shortage.Pool(_TOUCHERS, "swarmfill-pages")
         self._links = Links(credentials, address, self)
+        self._call_backs = CallBacks(listener, self._ask_for_call)
         self._spacer = Spacer(lambda m: self._links.send(m.address, m.envelope, m.payload))
         self._take, self._credentials = take, credentials
         self._knocks: set[asyncio.Task[None]] = set()
@@ -140,6 +144,7 @@ class GroupService:
         finally:
             self._turns.stop(ConnectionAbortedError("the service has stopped"))
             self._links.close()
+            self._call_backs.close()
             self._touchers.shutdown(wait=False, cancel_futures=True)
             for task in self._knocks:
                 task.cancel()
@@ -180,6 +185,19 @@ class GroupService:
 
     def addresses(self, own: bool = False) -> Sequence[str]:
         return self._node.addresses(own)
+
+    def way_back(self, address: str) -> tuple[str, float]:
+        """Where a pull reaches a member that has dialled this worker, and their round trip.
+
+        The address is empty if there is no such way.
+        """
+        with contextlib.suppress(OSError):
+            if self._links.has_called(address):
+                return self._call_backs.port_for(address), self._links.rtt_s(address)
+        return "", 0.0
+
+    def _ask_for_call(self, address: str, request: CallBack) -> None:
+        self._links.send(address, Envelope(*self.identity(), request), b"")
 
     def learners(self) -> Sequence[str]:
         return self._node.context.learner_addresses() if self._node.view else ()
@@ -263,6 +281,9 @@ class GroupService:
         if isinstance(message.body, Fingerprints):
             if message.run == self._node.context.run:
                 self.on_fingerprints(name, message.body)
+            return
+        if isinstance(message.body, CallBack):
+            self._call_backs.call(address, message.body)
             return
         if isinstance(message.body, Shipping):
             self._stripes().notified(message.run, name, message.body, self._links.rtt_s(address))

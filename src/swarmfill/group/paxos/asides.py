@@ -4,7 +4,8 @@ Links keep order, so a vote would wait for as long as a gradient takes to cross 
 voters could not be replaced for that long, and one more death could stop the run.
 
 So a copy of the message, called an aside, goes outside that order. The original is still sent in
-order, so an aside may be lost, late or repeated.
+order, so an aside may be lost, late or repeated. A member that cannot be dialled gets its asides as
+the answers to its own.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.messages import Aside, Ballots, Decided, Envelope, Offer, PeerState, Send, Vote
 from swarmfill.group.paxos.acceptor import LogReplica
 
-_AGAIN_S = 1.5
+_AGAIN_S, _ASK_S = 1.5, 0.5
 
 
 def send(context: Context, replica: LogReplica) -> None:
@@ -30,12 +31,15 @@ def send(context: Context, replica: LogReplica) -> None:
             whole = not (output.payload or _is_on_a_step(context, replica, body))
             context.peers.at(output.address).ballots = body if whole else None
     for peer in context.peers.table.values():
-        if peer.gossip.taking and _is_held_up(context, peer):
+        asks = context.undialable and context.peers.is_sending(peer)
+        if (peer.gossip.taking or asks) and _is_held_up(context, peer):
             needed = peer.ballots and peer.ballots.index > peer.state.index
             said, record = peer.told or PeerState(), _next_record(context, replica, peer)
-            news = said.failed, peer.ballots if needed else None, record, said.probe, said.present
-            told, told_at = peer.sent.get(Aside, (((), None, None, (), 0), -math.inf))
-            if news != told or (any(news) and now - told_at > _AGAIN_S):
+            ballots = peer.ballots if needed else None
+            news = said.failed, ballots, record, said.probe, said.present, said.call
+            told, told_at = peer.sent.get(Aside, (((), None, None, (), 0, 0), -math.inf))
+            again_s = _ASK_S if asks else _AGAIN_S if any(news) else math.inf
+            if news != told or now - told_at > again_s:
                 peer.sent[Aside] = news, now
                 # The news of a leaver's next incarnation is behind that payload too.
                 incarnation = context.me.incarnation - (not context.member)
@@ -47,7 +51,11 @@ def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
     """Takes in an aside. It is not echoed, or the payload that it overtook would seem lost."""
     if aside.at > peer.heartbeat_at:
         peer.state = msgspec.structs.replace(
-            peer.state, failed=aside.failed, probe=aside.probe, present=aside.present
+            peer.state,
+            failed=aside.failed,
+            probe=aside.probe,
+            present=aside.present,
+            call=aside.call,
         )
     if isinstance(aside.record, Offer):
         replica.take_offer(aside.record, b"")

@@ -201,19 +201,22 @@ class Line:
     def _joined(self) -> bool:
         return self._world.network.joined(self.joiner, self.address)
 
-    def _connect(self, give_up_at: float) -> None:
+    def _connect(self, give_up_at: float, again: bool = False) -> None:
         timeline = self._world.timeline
         sidecar = cast("Listener | None", self._world.network.listening.get(self.address))
-        admitted = self._world.network.admits(self.joiner, self.address)
+        network, ends = self._world.network, (self.joiner, self.address)
+        refused = network.refuses(*ends)
+        called_back = (again or refused) and network.calls_back(*ends)
+        admitted = network.admits(*ends) or called_back
         if self.error:
             return
-        if self._world.network.refuses(self.joiner, self.address):
+        if refused and not called_back:
             self.error = ConnectionRefusedError("no connection")
         elif self._joined and admitted and sidecar and not sidecar.lane.stops:
             self._sidecar, self.name, self.rtt_s = sidecar, self.address, 2 * self._delay_s
             timeline.later(wire.PING_S, self._ping, sidecar)
         elif timeline.now < give_up_at:
-            self._lane.later(1.0, self._connect, give_up_at)
+            self._lane.later(1.0, self._connect, give_up_at, True)
         else:
             self.error = TimeoutError("no answer")
         self._on_news()

@@ -54,6 +54,9 @@ class Link:
     arrival_at: float = 0.0
     ended_at: float = math.inf
     """When its sender's process ended. What had yet to leave that host is lost."""
+    was_accepted: bool = False
+    aside: Send | None = None
+    """The last that was to overtake it, which answers the peer's next."""
 
 
 class Network:
@@ -108,6 +111,12 @@ class Network:
         host, own = self.hosts.get(address), self.hosts.get(caller)
         return not host or not host.nat or host.forwarded or bool(own and own.nat == host.nat)
 
+    def calls_back(self, caller: str, address: str) -> bool:
+        """Whoever is there has dialled the caller's sidecar, and so can be asked to do it again."""
+        link = self.listening[caller].links.get(address) if caller in self.listening else None
+        is_open = link and link.was_accepted and link.peer is self.listening.get(address)
+        return bool(is_open) and self.admits(address, caller)
+
     def refuses(self, caller: str, address: str) -> bool:
         admitted = self.admits(caller, address)
         absent = address not in self.listening if admitted else self.hosts[address].rejects
@@ -147,6 +156,8 @@ class Network:
     def send(self, source: Endpoint, send: Send) -> None:
         name, address, now = source.host.name, send.address, self._timeline.now
         if isinstance(send.envelope.body, Aside):
+            if address in source.links:
+                source.links[address].aside = send
             source.lane.later(2 * self.rtt_s(name, address), self._run_errand, source, send)
             return
         link = source.links.get(address) or self._dial(source, address)
@@ -204,7 +215,14 @@ class Network:
         name, address = source.host.name, send.address
         peer = self.listening.get(address)
         if peer and self.joined(name, address) and self.admits(name, address):
-            peer.lane.later(self.rtt_s(name, address) / 2, peer.on_message, name, send)
+            peer.lane.later(self.rtt_s(name, address) / 2, self._answer_errand, source, peer, send)
+
+    def _answer_errand(self, source: Endpoint, peer: Endpoint, send: Send) -> None:
+        name, address = source.host.name, peer.host.name
+        peer.on_message(name, send)
+        if (link := peer.links.get(name)) and link.aside and link.peer is source:
+            source.lane.later(link.delay_s, source.on_message, address, link.aside)
+            link.aside = None
 
     @staticmethod
     def _arrive(link: Link, left_at: float, peer: Endpoint, sender: str, send: Send) -> None:
@@ -229,7 +247,7 @@ class Network:
         name, now = source.host.name, self._timeline.now
         rtt_s, peer = self.rtt_s(name, address), self.listening.get(address)
         if peer and self.joined(name, address) and self.admits(name, address):
-            peer.links[name] = Link(source, now + 2.5 * rtt_s, rtt_s / 2)
+            peer.links[name] = Link(source, now + 2.5 * rtt_s, rtt_s / 2, was_accepted=True)
             link = source.links[address] = Link(peer, now + 2 * rtt_s, rtt_s / 2)
             source.lane.later(2 * rtt_s, self._greet, source, peer, link)
             peer.lane.later(2.5 * rtt_s, self._greet, peer, source, peer.links[name])

@@ -9,7 +9,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import WARM_S
 from swarmfill.transfer import wire
 from swarmfill.transfer.background import Background
-from swarmfill.transfer.fetch.donor_link import DonorLink
+from swarmfill.transfer.fetch.donor_link import DonorLink, FindWayBack
 
 _REDIAL_S = (0.25, 0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 _LINGER_S = 0.3
@@ -26,6 +26,7 @@ class Dialer:
         self._credentials, self._jumps = credentials, jumps
         self.background = Background("swarmfill-puller")
         self.on_news: Callable[[], None] | None = None
+        self.find_way_back: FindWayBack | None = None
         self._links: dict[str, DonorLink] = {}
         self._early: dict[str, DonorLink] = {}
         """The links that were opened early, and that no pull has asked for yet."""
@@ -56,7 +57,7 @@ class Dialer:
                 early.close()
         if not link or link.error:
             link = DonorLink(address, self._credentials, self._jumps, self._news, single)
-            self._links[address] = link
+            self._links[address], link.find_way_back = link, self.find_way_back
         return link
 
     def close(self) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import math
 import threading
 import time
@@ -30,6 +31,10 @@ _UNWANTED_S = 1.0
 They may have used up the connections that a firewall allows, which the group's own links still
 need.
 """
+
+FindWayBack = Callable[[str, Callable[[str, float], None]], None]
+"""Asks for an address that leads to a member which cannot be dialled, and for the round trip to
+it. The answer may come on any thread, and its address is empty if there is none."""
 
 
 class DonorLink:
@@ -59,6 +64,8 @@ class DonorLink:
         self.warms_among = 0
         """Set this to the number of donors before the link is up, to have its streams warmed."""
         self.on_sized: Callable[[int], object] = bool
+        self.find_way_back: FindWayBack | None = None
+        self._is_called_back = False
         self.warm_rate, self._dialed_at, self._unanswered = 0.0, time.monotonic(), 0
         self._sink: _native.Sink | None = None
         self._inbox: deque[tuple[wire.Answer, bytes]] = deque(maxlen=_MAX_UNREAD)
@@ -104,8 +111,9 @@ class DonorLink:
     def _on_loop(self, work: Callable[[], object]) -> None:
         if threading.get_ident() == self._thread:
             work()
-        elif not self._loop.is_closed():
-            self._loop.call_soon_threadsafe(work)
+        else:
+            with contextlib.suppress(RuntimeError):  # The loop has been closed.
+                self._loop.call_soon_threadsafe(work)
 
     def _flush(self) -> None:
         while self._outbox:
@@ -116,7 +124,7 @@ class DonorLink:
     async def _run(self, credentials: Credentials, single: bool) -> None:
         try:
             if single or not await self._names_several():
-                await self._talk(await self._connect(credentials))
+                await self._talk(await self._reach(credentials))
         except (OSError, ProtocolError, ConfigError) as error:
             self.error = error
         finally:
@@ -130,6 +138,38 @@ class DonorLink:
         hosts = tuple(dict.fromkeys(addresses.join(*target[:2]) for _, target in found))
         self.instead = hosts if len(hosts) > len({family for family, _ in found}) else ()
         return bool(self.instead)
+
+    async def _reach(self, credentials: Credentials) -> Link:
+        """A member that takes no connection at once is asked to call back."""
+        if not self.find_way_back:
+            return await self._connect(credentials)
+        direct: asyncio.Task[Link] | None
+        direct = asyncio.create_task(self._connect(credentials))
+        try:
+            await asyncio.wait([direct], timeout=_HANDSHAKE_S)
+            if direct.exception() if direct.done() else not self._endpoint:
+                way, rtt_s = await self._way_back(self.find_way_back)
+                if way:
+                    direct.cancel()
+                    link = await connect(way, Service.TRANSFER, credentials)
+                    self._is_called_back = True
+                    self._on_tcp(addresses.parse(way), rtt_s)
+                    return link
+            link, direct = await direct, None
+            return link
+        finally:
+            if direct and not (direct.cancel() or direct.cancelled() or direct.exception()):
+                direct.result().abort()
+
+    async def _way_back(self, find: FindWayBack) -> tuple[str, float]:
+        answers: asyncio.Queue[tuple[str, float]] = asyncio.Queue()
+        find(
+            self.address, lambda way, rtt_s: self._on_loop(lambda: answers.put_nowait((way, rtt_s)))
+        )
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_HANDSHAKE_S):
+                return await answers.get()
+        return "", 0.0
 
     async def _connect(self, credentials: Credentials) -> Link:
         """A handshake may hang on a connection that was silently lost, so another races it."""
@@ -152,8 +192,9 @@ class DonorLink:
     async def _talk(self, link: Link) -> None:
         pinger = asyncio.create_task(self._ping(link))
         try:
-            self._link, self.rtt_s = link, min(self.rtt_s, link.rtt_s or self.rtt_s)
-            self.name, self.is_local = link.peer.name, link.is_local
+            if not self._is_called_back:
+                self.rtt_s, self.is_local = min(self.rtt_s, link.rtt_s or self.rtt_s), link.is_local
+            self._link, self.name = link, link.peer.name
             if (donors := self.warms_among) and self._endpoint:
                 link.send(wire.Warm(self.key, donors))
                 count = min(streams.NEAR_STREAMS, streams.stream_share(donors))

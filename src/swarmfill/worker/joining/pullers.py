@@ -55,6 +55,9 @@ class Pullers:
         on_wait: Callable[[], None],
     ) -> Puller:
         dialer, self._dialer = self._dialer, None
+        dialer = dialer or preparation.dialer_for(self._config, self._credentials)
+        if run is not None:  # No member has dialled a newcomer.
+            dialer.find_way_back = self._sidecar.find_way_back
         self.current = Puller(
             self._credentials,
             list(donors),
@@ -63,7 +66,7 @@ class Pullers:
             discovery=self._config.discovery,
             state_reader=state_reader,
             address=self._sidecar.address,
-            dialer=dialer or preparation.dialer_for(self._config, self._credentials),
+            dialer=dialer,
             trains=True,
             wall=self._wall,
             on_wait=on_wait,

@@ -63,6 +63,7 @@ class Launcher:
         self._follows = 0
         self._unapplied, self._cap_bytes = deque[tuple[int, int]](), math.inf
         """The step and the size of each update that waits."""
+        self._way_askers: dict[str, deque[Callable[[str, float], None]]] = {}
         self._lingered_at = 0.0
         self._heirs_step: int | None = None
         self._has_left = self._leaves_copy = False
@@ -194,6 +195,11 @@ class Launcher:
                 return self._addresses.get(timeout=1.0)
         return ()
 
+    def find_way_back(self, member: str, answer: Callable[[str, float], None]) -> None:
+        """Another thread calls `answer` with the fields of a `WayBack`."""
+        self._way_askers.setdefault(member, deque()).append(answer)
+        self.tell(pipe.WayBack(member))
+
     def copies(self) -> pipe.Copies | None:
         """None if the sidecar has ended."""
         self.tell(pipe.AskCopies())
@@ -306,6 +312,8 @@ class Launcher:
                         self._parted.set()
                     case pipe.Addresses(members=members):
                         self._addresses.put(members)
+                    case pipe.WayBack(member=member, way=way, rtt_s=rtt_s):
+                        self._way_askers[member].popleft()(way, rtt_s)
                     case pipe.Copies(is_parting=is_parting):
                         (self._parting_copies if is_parting else self._copies).put(news)
                     case pipe.Fingerprints():

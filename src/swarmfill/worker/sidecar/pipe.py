@@ -76,6 +76,15 @@ class Addresses(events.Event, frozen=True):
     members: tuple[str, ...]
 
 
+class WayBack(events.Event, frozen=True):
+    """Asks how a pull can reach a member that it cannot dial. It comes back filled in."""
+
+    member: str
+    way: str = ""
+    """An address on loopback, if that member can call back."""
+    rtt_s: float = 0.0
+
+
 class AskCopies(events.Event, frozen=True):
     pass
 
@@ -130,7 +139,7 @@ class Long(events.Event, frozen=True):
     size_bytes: int
 
 
-_BothWays = Fingerprints | Lent | Long
+_BothWays = WayBack | Fingerprints | Lent | Long
 ToSidecar = events.Command | Figures | Saved | Trainers | AskAddresses | AskCopies | _BothWays
 ToTrainer = events.Notice | Addresses | Copies | Following | Revoked | Logged | _BothWays
 

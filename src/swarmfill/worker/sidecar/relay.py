@@ -147,6 +147,7 @@ class Relay:
         | pipe.Trainers
         | pipe.Fingerprints
         | pipe.AskAddresses
+        | pipe.WayBack
         | pipe.AskCopies,
     ) -> None:
         match message:
@@ -162,6 +163,8 @@ class Relay:
             case pipe.AskAddresses(learners=learners):
                 others = self._group.learners() if learners else ()
                 self._trainer.send(pipe.Addresses((*self._group.addresses(own=True), *others)))
+            case pipe.WayBack(member=member):
+                self._trainer.send(pipe.WayBack(member, *self._group.way_back(member)))
             case pipe.AskCopies():
                 self._trainer.send(self._copies(is_parting=False))
             case _:
