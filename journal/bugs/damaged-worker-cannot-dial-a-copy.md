@@ -1,14 +1,16 @@
-# A damaged worker is not repaired while every other copy is behind NAT
+# A damaged worker was not repaired while every other copy was behind NAT
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Fixed.
 
 **Found by** a review, by a model, in one trace of the simulator.
 
-**How it shows.** The only member that can be dialled has a flipped bit, and all other workers are behind NAT. A pull always dials its donors, so this one reaches none.
-It gives no gradient, writes a rescue file, logs whom it could not dial, and tries again every ten seconds. The others train on, and it is repaired once any holder can be dialled.
-Nobody can join meanwhile from outside their NAT.
+**How it showed.** The only member that could be dialled had a flipped bit, and all other workers were behind NAT. It gave no gradient, and tried
+again every ten seconds for ever. Nobody could join meanwhile from outside their NAT.
 
-**What would fix it.** A worker behind NAT would have to call back and carry the transfer's connections.
+**Cause.** A pull always dialled its donors.
 
-**Test.** `tests/lab/simulator/test_part_repair.py::test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it_can` shows the safe wait.
-`test_one_that_can_dial_no_sound_copy_is_repaired_from_behind_nat`, beside it, is expected to fail.
+**Fix.** They are asked to [call back](../call-backs.md).
+
+**Tests.** `tests/worker/test_call_backs.py`, on real sockets, and
+`tests/lab/simulator/test_part_repair.py::test_one_that_can_dial_no_sound_copy_is_repaired_from_behind_nat`. The test of the safe wait, beside
+that one, now has the calls fail too.

@@ -19,6 +19,6 @@ With updates of 4 MB, the member woke too far behind to replay, never came back,
 worse.
 
 **Fix.** A worker that can dial no witness now counts as verified once an audit, or a turn of spots, has matched its state since it was dropped. Those come over the links that the hidden members open.
-It still cannot come back if it is too far behind to replay, since a pull has to dial.
+One that is too far behind to replay [has them call back](open-member-too-far-behind-cannot-return.md).
 
 **Test.** `tests/lab/simulator/test_nat.py::test_the_only_open_member_comes_back_after_a_lab_has_evicted_it`

@@ -1,11 +1,12 @@
-# The only open member cannot come back if it is too far behind to replay
+# The only open member could not come back if it was too far behind to replay
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
-**Found by** a model, as the remainder of [its return after an eviction](dropped-open-member-cannot-return.md). The hidden members train
-on, and nobody from outside their lab can join.
+**Found by** a model, as the remainder of [its return after an eviction](dropped-open-member-cannot-return.md). The hidden members trained
+on, and nobody from outside their lab could join.
 
-**Cause.** A pull always dials its donors. They would have to call back, as for
-[a damaged worker](damaged-worker-cannot-dial-a-copy.md), which was not built.
+**Cause.** A pull always dialled its donors.
 
-**Test.** `tests/known/test_group.py::test_the_only_open_member_comes_back_although_it_is_too_far_behind_to_replay`
+**Fix.** The proposer calls the evicted, and is asked to [call back](../call-backs.md) for the pull.
+
+**Test.** `tests/lab/simulator/test_far_behind.py::test_the_only_open_member_comes_back_although_it_is_too_far_behind_to_replay`

@@ -1,14 +1,16 @@
-# After a recovery's origin has died, the next `recover` takes half a minute
+# After a recovery's origin had died, the next `recover` took half a minute
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** an independent test, by a model. The origin left before the survivors had followed it. The run made no step for 28 s,
 and a second `recover` was then refused with "Another recovery is under way".
 
-**Mended.** The survivors' reservation lasted 30 s, whatever became of the origin. It now ends once they have found nobody in the new run.
+**Cause.** The survivors' reservation lasted 30 s, whatever became of the origin. They also waited 15 s for its answer and 10 s for a pull
+before they offered their copies again, although its host said that nobody was there.
 
-**What is left.** They look for that run for about 25 s before they offer their copies again, and
-[`recover` waits for that](recover-denies-survivor-after-origin-dies.md). They then go on looking in turns, and `recover` needs a moment at
-which all of them offer their copies. Nothing was tried for this.
+**Fix.** After 2 s of such refusals, a survivor offers its copy again and ends its reservation.
 
-**Test.** `tests/known/test_group.py::test_a_run_can_soon_be_recovered_again_after_its_origin_has_died` is expected to fail.
+**What stays.** If the origin's whole machine falls silent, [`recover` still waits](recover-denies-survivor-after-origin-dies.md) for those
+25 s. That origin may only be cut off, and a second recovery would then start a rival run.
+
+**Test.** `tests/lab/simulator/test_far_behind.py::test_a_run_can_soon_be_recovered_again_after_its_origin_has_died`

@@ -84,6 +84,22 @@ def test_an_aside_overtakes_a_payload_and_leaves_the_link_alone(play):
     play(story)
 
 
+def test_a_member_that_cannot_be_dialled_gets_its_aside_in_answer_to_its_own(play):
+    async def story(a, b):
+        b.links.send(a.address, numbered(0), b"")
+        await until(lambda: a.got)
+        bodies = []
+        b.on_message = lambda address, name, message, _: bodies.append((address, message.body))
+        a.on_message = lambda *_: None
+        b.listener.close()
+        a.links.send(b.address, Envelope(b"run", 1, aside := Aside(1.0, ("c",), None)), b"")
+        b.links.send(a.address, Envelope(b"run", 1, Aside(1.0, (), None)), b"")
+        await until(lambda: bodies)
+        assert bodies == [(a.address, aside)]
+
+    play(story)
+
+
 def sealed(serial, size, streamed=False):
     return Sealed(serial, numbered(0), size, streamed), b""
 

@@ -158,10 +158,17 @@ def test_a_repaired_member_that_trails_the_head_is_waited_for_again(play):
     play(story)
 
 
-def test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take_turns(play):
+@pytest.mark.parametrize("starts", [1, 3])
+def test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take_turns(
+    play, starts
+):
     async def story(group):
         workers = await group.found(3)
-        group.keys["w4"] = group.keys["w3"]
+        for number in range(4, 4 + starts):
+            group.keys[f"w{number}"] = group.keys["w3"]
+            await start_twin(group, workers)
+
+    async def start_twin(group, workers):
         twins = [workers[2], group.add()]
         twins[1].follow(workers[0])
         for turn in range(1, 5):
@@ -171,6 +178,7 @@ def test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take
             await group.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
             await group.until(lambda: not going.standing.member)  # noqa: B023
         assert twins[1].got(events.Twinned) and not twins[0].got(events.Twinned)
+        twins[1].kill()
 
     play(story)
 

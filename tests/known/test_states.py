@@ -15,7 +15,6 @@ from tests.lab.simulator.staging import (
     flip_in_apply,
     gaps_s,
     group,
-    hosts,
     keeps_its_first_state,
     listen,
     next_step,
@@ -91,20 +90,6 @@ def test_a_flip_in_a_large_state_beside_a_hung_senior_stops_steps_for_under_thre
     flip(world, view(world).proven_members[1])
     take_steps(world, 3)
     assert max(gaps_s(world, steps - 1)) < 3
-
-
-@known("It knows no address of the group.")
-def test_a_standby_finds_a_group_that_was_replaced_while_it_was_paused():
-    world = group("a")
-    standby = world.join(Host("spare"), standby=True)
-    take_steps(world, 4)
-    world.pause("spare", 30)
-    world.timeline.run(15)
-    world.join(*hosts("a", 1))
-    take_steps(world, 8)
-    world.leave("w0")
-    world.timeline.run(60)
-    assert standby.step >= view(world).step - 2
 
 
 @known("It waits for parts that later joiners are to fetch.", strict=False)

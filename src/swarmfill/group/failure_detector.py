@@ -26,6 +26,10 @@ _REINCARNATIONS = 1 << 16
 _NO_PEER_STATE, _NO_GOSSIP = PeerState(), Gossip()
 
 
+def is_one_process(incarnation: int, other: int) -> bool:
+    return abs(incarnation - other) < _REINCARNATIONS
+
+
 class Peer:
     """Whoever is at one address."""
 

@@ -176,6 +176,7 @@ def test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it
     world = group([Host("w0"), Host("w1", nat="lab"), Host("w2", nat="lab")], **GUARDED)
     take_steps(world, 30)
     said, step = listen(world), view(world).step
+    world.network.calls_back = lambda *_: False  # As if its port took no further connection.
     damage(world, "w0", 2)
     world.timeline.run(30)
     assert world.workers["w0"].corrupt and view(world).step > step + 60
@@ -183,7 +184,6 @@ def test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it
     assert_repaired(world, said)
 
 
-@pytest.mark.xfail(reason="A pull always dials its donors.", raises=AssertionError, strict=True)
 def test_one_that_can_dial_no_sound_copy_is_repaired_from_behind_nat():
     world = group([Host("w0"), Host("w1", nat="lab"), Host("w2", nat="lab")], **GUARDED)
     take_steps(world, 30)

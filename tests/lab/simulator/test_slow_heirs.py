@@ -3,11 +3,13 @@
 import pytest
 
 from swarmfill.group.leader.sum_coordinator import SumCoordinator
+from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.sidecar import Sidecar
 from tests.lab.simulator import stripes
 from tests.lab.simulator.staging import (
     contributors,
     group,
+    hosts,
     next_step,
     run_briskly_until,
     slow_down,
@@ -63,6 +65,19 @@ def test_no_confirmed_step_is_lost_and_the_run_goes_on(regions, heirs, after_s):
     take_steps(world, 3)
     assert all(world.workers[name].step > confirmed for name in heirs)
     assert not world.checker.recoveries
+
+
+@pytest.mark.parametrize("after_s", [0.0, 2, 9])
+@pytest.mark.parametrize("regions", ["a", "ab", "abc"])
+def test_hidden_heirs_get_the_votes_within_the_notice(regions, after_s):
+    heirs = ["h3", "h4"]
+    world = with_full_downlinks([*hosts(regions), *(Host(n, nat="lab") for n in heirs)], heirs)
+    world.timeline.run(after_s)
+    confirmed = leave_and_kill(world, heirs)
+    assert {*view(world).voters} <= {*heirs}
+    slow_down(world, heirs, 25.0)
+    take_steps(world, 3)
+    assert all(world.workers[name].step > confirmed for name in heirs)
 
 
 @pytest.mark.parametrize("silent", [False, True])

@@ -15,7 +15,8 @@ from swarmfill.group.log.records import View
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
 
 _STALL_S = 1.0
-_NO_ANSWER_S = 15.0
+_NO_ANSWER_S, _DESERTED_S = 15.0, 2.0
+"""The second holds if the sources' hosts say that nobody is there."""
 _MAX_REFUSALS = 3
 _SECOND_OPINION_S = 3.0
 """How long to look for a source with a longer log."""
@@ -191,6 +192,12 @@ class Follower:
             self._too_old(view.step if view else step)
         elif now - self._answered_at > _NO_ANSWER_S and (view is None or not self.pace.pulled):
             self.failure = Failure("no member of the run answers")
+        elif now - self._answered_at > _DESERTED_S and view is None and self._is_deserted():
+            self.failure, self.sources = Failure("no member of the run answers"), []
+
+    def _is_deserted(self) -> bool:
+        found = [self._context.peers.table.get(each) for each in self.sources]
+        return bool(found) and all(peer and peer.refused for peer in found)
 
     def ahead_of(self, index: int) -> list[Peer]:
         peers = self._context.peers

@@ -6,10 +6,13 @@ other members have failed to reach it too.
 
 from __future__ import annotations
 
+import math
+from collections.abc import Container
+
 from swarmfill.group import bits
 from swarmfill.group.allreduce.round import Collection
 from swarmfill.group.context import Context
-from swarmfill.group.log.records import Member
+from swarmfill.group.log.records import MAX_FOLLOWERS, Followers, Member
 
 _WITNESSES = 2
 _SECOND_TRY_S = 0.35
@@ -22,7 +25,8 @@ _HEALING_S = 4.0
 began just before a link healed may take nearly that long to be repeated."""
 _MOST_HEALING_S = 8.0
 _MEDIATE_S = 2.5
-_CALL_S = 600.0
+_CALL_S, _RARE_CALL_S, _LAST_CALL_S = 600.0, 60.0, 7 * 86400.0
+"""A worker that is away is called all the time for the first, and then at the second interval."""
 _CALL_TURN_S = 1.0
 _CALL_AGAIN_S = 20.0
 """The wait before an evicted worker is called again after a refusal, which may be a firewall's."""
@@ -100,18 +104,41 @@ class Inquiry:
         self.watched = watched | direct | scope | dict.fromkeys(self.witnesses)
 
     def outcast(self) -> str | None:
-        """The address of an evicted worker to call now, so that it can find the group again."""
-        context, now = self._context, self._context.clock.now
-        whole = now, now + _CALL_S
-        self._calling = {m: self._calling.get(m, whole) for m in context.view.outcasts}
-        due = [member for member, (since, until) in self._calling.items() if since <= now < until]
+        """The address of an evicted worker or a silent standby to call now, so that it can find
+        the group again."""
+        context, view, now = self._context, self._context.view, self._context.clock.now
+        heard = {peer.address for peer in context.learners()} if view.followers else ()
+        away = (*view.outcasts, *(each for each in view.followers if each.address not in heard))
+        self._calling = {each: self._calling.get(each, (now, now)) for each in away}
+        is_rare_turn = now % _RARE_CALL_S < _CALL_TURN_S * (len(away) + 1)
+        due = [
+            member
+            for member, (first_at, next_at) in self._calling.items()
+            if next_at <= now < first_at + (_LAST_CALL_S if is_rare_turn else _CALL_S)
+        ]
         if not due:
             return None
         member = due[int(now / _CALL_TURN_S) % len(due)]
-        if context.peers.gone(member) and not context.peers.reincarnated(member):
-            until = self._calling[member][1] if context.peers.at(member.address).refused else now
-            self._calling[member] = now + _CALL_AGAIN_S, until
+        if self._has_ended(member):
+            again_s = _CALL_AGAIN_S if context.peers.at(member.address).refused else math.inf
+            self._calling[member] = self._calling[member][0], now + again_s
         return member.address
+
+    def next_followers(self, members: Container[str]) -> Followers | None:
+        """For a record that leaves these members, as `Record` has them."""
+        context, before = self._context, self._context.view.followers
+        known = {each.name: each for each in before if not self._has_ended(each)}
+        for peer in context.learners():
+            if peer.gossip.ready:
+                known[peer.name] = Member(peer.name, peer.incarnation, peer.address, "")
+        after = tuple(each for name, each in known.items() if name not in members)
+        if len(after) > MAX_FOLLOWERS:  # The silent make way, or the list would never settle.
+            after = tuple(sorted(after, key=lambda each: not context.peers.confirms(each)))
+        return None if after[:MAX_FOLLOWERS] == before else after[:MAX_FOLLOWERS]
+
+    def _has_ended(self, member: Member) -> bool:
+        peers = self._context.peers
+        return peers.gone(member) and not peers.reincarnated(member)
 
     def evictable(self) -> list[str]:
         context, members = self._context, self._context.view.members

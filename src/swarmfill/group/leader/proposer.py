@@ -252,6 +252,7 @@ class Leader:
             slow_links=None if links == view.slow_links else links,
             dissents=tuple(self._dissents.values())[:MAX_NAMED],
             handover=handover,
+            followers=self.inquiry.next_followers(members),
             disputed=tuple(name for name in disputed if name in next_voters and name not in gone),
         )
         self._dissents = {}  # If the record is not chosen, they are sent again.

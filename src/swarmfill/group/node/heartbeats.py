@@ -203,7 +203,7 @@ class Heartbeats:
         addresses = [members[name].address for name in names if name != me and name in members]
         if astray and not context.quorate():
             addresses += self._ask_neighbors()
-        outcast = replica.office.inquiry.outcast() if replica.office and view.outcasts else None
+        outcast = replica.office.inquiry.outcast() if replica.office else None
         context.peers.watch(
             [*addresses, *follower.suppliers, *filter(None, (follower.source, outcast))]
         )

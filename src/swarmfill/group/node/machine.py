@@ -6,7 +6,6 @@ polls every `TICK_S`. `now` is any clock in seconds, and may jump.
 
 from __future__ import annotations
 
-import math
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -22,7 +21,7 @@ from swarmfill.group.catchup.pace import CLOSE_STEPS
 from swarmfill.group.catchup.sender import feed_all, welcome
 from swarmfill.group.context import Context, Output
 from swarmfill.group.exchange import Exchange
-from swarmfill.group.failure_detector import Peer
+from swarmfill.group.failure_detector import Peer, is_one_process
 from swarmfill.group.link_times import DOWN, UP
 from swarmfill.group.log import records
 from swarmfill.group.log.records import Member, Payload, View
@@ -51,8 +50,6 @@ _FOUNDER_BACKLOG_BYTES = 128 << 20
 _MAX_SOURCES = 16
 _MOST_DISPLACEMENTS = 3
 """A namesake that takes this worker's place so often is alive, and not one that has just ended."""
-_RETALIATION_S = 15.0
-"""A namesake that lives takes its place back within this time."""
 
 
 class Node:
@@ -82,7 +79,8 @@ class Node:
         self._aliases: dict[str, str] = {}
         """What the neighbors that were dialled before a `Follow` call themselves."""
         self.phase = Phase.IDLE
-        self._displacements, self._displaced_another_at = 0, -math.inf
+        self._displacements: dict[int, int] = {}
+        """For each namesake's process, by one of its incarnations. Whoever began it starts at 1."""
         self._motions: dict[events.Dissent | events.Handover, bytes] = {}
         """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
@@ -550,18 +548,21 @@ class Node:
             self._enter(Phase.MEMBER)
             self._requester.admitting, self._requester.removed_at = False, None
             self._trainer.restart()
-            if not self._displacements and self.context.me.name in before.members:
-                self._displaced_another_at = entry.at
+            if rival := before.members.get(self.context.me.name):
+                self._displacements.setdefault(self._process_of(rival), 1)
         elif self.phase is Phase.MEMBER and not entry.member:
             self._enter(Phase.LEARNER)
             self._requester.removed_at = entry.view.index
             self._reincarnate()
-            if self.context.me.name in entry.view.members:
-                # Of two twins, the one that began it must reach the limit first.
-                began = entry.at - self._displaced_another_at < _RETALIATION_S
-                self._displacements += 1 + (began and not self._displacements)
-                if self._displacements >= _MOST_DISPLACEMENTS:
+            if rival := entry.view.members.get(self.context.me.name):
+                process = self._process_of(rival)
+                self._displacements[process] = self._displacements.get(process, 0) + 1
+                if self._displacements[process] >= _MOST_DISPLACEMENTS:
                     self.context.outputs.append(events.Twinned())
+
+    def _process_of(self, rival: Member) -> int:
+        known = (each for each in self._displacements if is_one_process(each, rival.incarnation))
+        return next(known, rival.incarnation)
 
     # Polling.
 

@@ -150,6 +150,9 @@ class Repairing:
             return any(isinstance(news, events.Standing | events.Behind) for news in life.news)
 
         yield from life.listen(is_answered, (yield effects.Clock()) + PATIENCE_S)
+        if any(isinstance(news, events.Behind) and not news.sources for news in life.news):
+            yield from life.custody.keep(life.is_verified)  # So that it is offered again at once.
+            raise JoinRefused("the worker that the run was recovered from has gone")
         standings = (news for news in life.news if isinstance(news, events.Standing))
         chosen = next((each.logged for each in standings if each.step == life.step), b"")
         if not chosen or life.check.damage or (yield from life.check.hash()) == chosen:
