@@ -11,7 +11,7 @@ from tests.lab.simulator.staging import group, hosts, take_steps, view
 @pytest.fixture(params=[0, 60], ids=["soon", "once the calls have become rare"])
 def delay_s(request, monkeypatch):
     if request.param:
-        monkeypatch.setattr(eviction, "_CALL_S", 1.0)
+        monkeypatch.setattr(eviction, "_CALL_S", 15.0)
     return request.param
 
 

@@ -181,6 +181,7 @@ def test_a_member_that_is_cut_off_does_not_vouch_alone():
 def test_copies_of_the_one_reachable_proven_member_do_not_second_its_flipped_bit():
     def story():
         world = labs("aBBCC", hash_s=4.0, transfer_s=0.05)
+        world.network.calls_back = lambda *_: False  # Or the outvoted are soon repaired.
         run_briskly_until(world, lambda: not view(world).audited)
         next_step(world)
         world.timeline.run(0.05)

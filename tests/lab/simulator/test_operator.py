@@ -91,9 +91,9 @@ def test_the_story_holds_with_its_rule_and_the_checker_objects_without(rule, mon
 
 
 @pytest.mark.parametrize("stranded", [True, False])
-def test_a_standby_needs_a_restart_only_if_every_member_that_it_knows_has_gone(stranded):
+def test_a_hidden_standby_needs_a_restart_only_if_every_member_that_it_knows_has_gone(stranded):
     world = group("a")
-    standby = world.join(Host("spare"), standby=True)
+    standby = world.join(Host("spare", nat="lab"), standby=True)
     world.timeline.run(2)
     world.cut(["spare"], ["w0"])
     world.join(Host("w1"))

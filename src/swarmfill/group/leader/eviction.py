@@ -122,6 +122,8 @@ class Inquiry:
         if self._has_ended(member):
             again_s = _CALL_AGAIN_S if context.peers.at(member.address).refused else math.inf
             self._calling[member] = self._calling[member][0], now + again_s
+        elif context.peers.hears(context.peers.at(member.address)):
+            self._calling[member] = now, now
         return member.address
 
     def next_followers(self, members: Container[str]) -> Followers | None:

@@ -244,8 +244,10 @@ class World:
             return False
         views = self.checker.runs[view.run].views.values()
         known = {*node.addresses(), *standby.neighbors}
+        is_listed = any(each.name == standby.name for each in view.followers)
         return (
             node.view.run == view.run
+            and not (is_listed and self.network.admits(view.proposer, standby.name))
             and not any(each.name in known for each in self.live())
             and not any(standby.name in each.members for each in views)
             and self._quorate()
