@@ -29,7 +29,9 @@ waited for its storage could not act on a notice of preemption.
 - A newcomer that is misbuilt stops after every restart, and each of its files could be the right state. The first shows the dispute as it began, so that and the latest stay.
   The files of a worker whose `apply` has ever matched are never deleted.
 - A worker that crashes asks for other copies only after its leave is in the log. Asked before, workers that all raise in one step would each count on the others. A leave that is not
-  decided, or a sidecar that has died, shows no copy.
+  decided, or a sidecar that has died, shows no copy. A dead member that nobody has noticed does not pass for one, since the last live member's leave cannot be decided: in 11 trials with 2 to 6 members,
+  one or two were frozen as the others raised, and each trial left a file.
+- A worker whose `apply` has raised writes [what it has](bugs/error-in-apply-loses-state.md), with every tensor marked.
 - A failed last save is not excused by other members, since a program may save on one worker only. Its file comes before any further try, because the length of a notice is unknown.
 - Files from a worker's end are thinned out like the misbuilt newcomer's, but one of a later step stays: a restart from an old checkpoint must not delete the furthest work.
   Ctrl-C, `interrupt` and an end before the first step write none.

@@ -21,4 +21,10 @@ confirmed one until another is, and the new one. Weights hardly compress, so wha
 is no longer whole before the new one's last byte is written, and a power cut at that moment loses it. The writer refuses by name and
 deletes nothing.
 
-**Test.** `tests/checkpoint/test_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`
+**The group cannot always confirm `FILE` instead,** which would free the older file. A trial with three workers and steps of 0.1 s counted
+the steps whose root two members had vouched for. With a state of 1 MB that was none of 100 at the moment of a save, and all of them later.
+With 400 MB it was none of 100, then or later, since members overwrite most steps without hashing them whole. And if one of two workers
+dies, and the other trains on and saves, no second machine has ever held that step. So some unconfirmed `FILE` can always arise, and the count above then holds.
+
+**Tests.** `tests/checkpoint/test_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`, and the expected failure
+`tests/known/test_copies.py::test_with_room_for_two_a_workers_save_stops_no_later_checkpoint`.

@@ -16,4 +16,9 @@ Having each worker write a share would need a new format, and would fail if any 
 **Why no fix is possible.** Take a lone worker whose step has changed every weight, and a disk that takes fewer bytes during the notice than
 the state holds. No program puts that step on that disk in time. To write each step before it is confirmed would hold training to the disk's pace.
 
-**Test.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole` ends a save after its first write.
+The same holds for a group of any size that goes all at once, if the storage which outlasts its machines takes fewer bytes during the notice than
+the state holds. Shares do not change that count. They would narrow the limit where each worker has a path of its own to the storage. So would a
+single writer where all share one path, since today each writes the whole state. Neither was built. A holder on a machine that stays needs no notice.
+
+**Tests.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole`, and the expected failure
+`tests/known/test_copies.py::test_a_step_survives_a_notice_in_which_the_disk_takes_half_of_it`.
