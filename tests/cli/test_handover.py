@@ -156,7 +156,8 @@ def test_a_worker_that_could_not_save_is_named_and_nothing_stops(run):
     assert "handover" not in (run.folder / "a/log").read_text()
 
 
-def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run, monkeypatch):
+@pytest.mark.parametrize("is_preempted", [False, True])
+def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run, monkeypatch, is_preempted):
     def failing_after_the_checks(*arguments, await_end=command._await_end):
         obstacle.unlink()
         obstacle.mkdir()
@@ -164,11 +165,17 @@ def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run, monkeyp
 
     obstacle = run.folder / "c/kept/worker-c/lock"
     monkeypatch.setattr(command, "_await_end", failing_after_the_checks)
+    if is_preempted:
+        run.program[1] = "import signal; signal.signal(15, lambda *_: 0)" + run.program[1]
     start(run, *NAMES)
     run.logged("a", "trains with 3")
     assert "nobody is not a member" in run.run("handover", "a", "--founder=nobody").output
     assert run.run("handover", "a", "--yes").exit_code == 0
     run.logged("c", "cannot save its state")
+    if is_preempted:
+        run.jobs["c"].terminate()
+        saved = run.logged("c", r"for the handover, so its state is saved in (\S+)\. ")[1]
+        assert swarmfill.checkpoint.read(saved, "check")[0].step
     assert run.jobs["c"].poll() is None
     obstacle.rmdir()
     run.logged("c", "HandedOver: .* has saved its copy")

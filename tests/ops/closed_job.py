@@ -1,6 +1,7 @@
 """A job like deploy/train.py's under `--closed`, whose group is a model that knows the truth."""
 
 import asyncio
+import contextlib
 import dataclasses
 from types import SimpleNamespace
 
@@ -116,7 +117,15 @@ class Job:
                 before = {path: path.read_bytes() for path in folder.glob("*.safetensors")}
                 with self.machines[name].acting():
                     saver = self._published(name, run)
-                    handover.save(self.config(name), name, saver, standing, bool, False)
+                    handover.save(
+                        self.config(name),
+                        name,
+                        saver,
+                        standing,
+                        bool,
+                        contextlib.nullcontext,
+                        False,
+                    )
                 if fate == "no copy":
                     (folder / notes.read(folder).file).unlink()
                     for path, data in before.items():

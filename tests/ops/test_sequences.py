@@ -1,6 +1,6 @@
 """Random handovers, undos, restores, recoveries, requeues and faults end in one right run.
 
-`SWARMFILL_SEQUENCES=FIRST:STOP` plays other seeds.
+`SEQUENCE_SEEDS=FIRST:STOP` plays other seeds.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ from tests.ops.closed_job import Job
 
 log = logging.getLogger(__name__)
 
-SEEDS = range(*map(int, os.environ.get("SWARMFILL_SEQUENCES", "0:24").split(":")))
+SEEDS = range(*map(int, os.environ.get("SEQUENCE_SEEDS", "0:24").split(":")))
 ONCE_FAILED = 224, 315, 429, 448, 911
 
 

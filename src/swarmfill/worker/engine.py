@@ -534,6 +534,7 @@ class Engine:
                     self._saver,
                     standing,
                     alive,
+                    self.rescue.waiting,
                     self.start.calls_found,
                 )
             case effects.Rejoin(run=run, step=step, sources=sources):

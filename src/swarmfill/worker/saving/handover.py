@@ -26,6 +26,7 @@ from swarmfill.worker.saving.saver import Saver
 log = logging.getLogger(__name__)
 
 _SAVE_AGAIN_S = 5.0
+_NOTICED = "A notice of preemption has come, and this worker cannot save its copy for the handover"
 _NOT_SAVED = (
     "The run has ended for a handover, and this worker cannot save its state: %s. It tries again "
     "until it can. Meanwhile `swarmfill pull` can take its copy."
@@ -38,6 +39,7 @@ def save(
     saver: Saver,
     standing: Standing,
     alive: Callable[[], None],
+    waiting: Callable[[str], contextlib.AbstractContextManager[None]],
     calls_found: bool,
 ) -> None:
     """Every worker is about to exit, so this one stays for as long as its copy is not on disk."""
@@ -65,16 +67,23 @@ def save(
         heirs=handover.heirs,
         founds=calls_found,
     )
-    while True:
+
+    def try_to_save() -> Path | None:
         try:
             notes.begin(folder, note)  # First, so that a worker that is killed now still joins.
             path = cast(Path, saver.save(folder / note.file))
             notes.update(folder, run, functools.partial(replace, file=path.name))
-            break
         except (OSError, SwarmfillError) as error:
             log.error(_NOT_SAVED, error)
-            time.sleep(_SAVE_AGAIN_S)
-            alive()
+            return None
+        return path
+
+    if not (path := try_to_save()):
+        with waiting(_NOTICED):
+            while not path:
+                time.sleep(_SAVE_AGAIN_S)
+                alive()
+                path = try_to_save()
     notes.note_saved(folder, is_saved=False)
     for earlier in {*folder.glob("????????-step-*.safetensors")} - {path}:
         with contextlib.suppress(OSError):
