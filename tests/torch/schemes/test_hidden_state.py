@@ -22,7 +22,7 @@ class Summing(torch.optim.Optimizer):
     def step(self):
         for param in self.param_groups[0]["params"]:
             total = self.state[param].setdefault("sum", -100 * param.flip(0))
-            total += param.grad.flip(0)
+            total += param.grad.to_dense().flip(0)
             param.copy_(
                 total.flip(0) / -100 if self.defaults["hides"] else param - param.grad / 100
             )
@@ -53,6 +53,35 @@ def test_an_optimizer_that_undoes_each_sync_is_refused_by_name(configs, scheme):
 @pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
 def test_one_that_steps_from_the_models_weights_is_not(configs, scheme, clamps):
     assert train_with(configs[0], scheme, hides=False, clamps=clamps) >= 100
+
+
+def sync_away_from_the_optimum(hides, bound=None, layout=torch.strided):
+    """Each step goes 0.8 of the way to 0. Gives how many values were ever stepped otherwise."""
+    param, odd = torch.linspace(-1, 1, 16).requires_grad_(), 0
+    inner = InnerOptimizer(Summing([param], hides), False, {"sum": "ignore"})
+    if bound:
+        inner.optimizer.register_step_post_hook(lambda *_: param.data.clamp_(max=bound))
+    for _ in range(10):
+        for _ in range(10):
+            before = param.detach().clone()
+            param.grad = 80 * (before if layout is torch.strided else before.to_sparse())
+            inner.step()
+            odd += int((~torch.isclose(param, before / 5, atol=1e-5)).sum())
+        inner.undoing.before_write(param)
+        param.data += 1
+        inner.undoing.after_writes()
+    return odd
+
+
+@pytest.mark.parametrize("layout", [torch.strided, torch.sparse_coo])
+def test_a_gradient_that_points_back_to_a_workers_own_optimum_is_no_hidden_state(layout):
+    assert sync_away_from_the_optimum(hides=False, layout=layout) == 1
+    with pytest.raises(UnsupportedValue, match="undoes each sync"):
+        sync_away_from_the_optimum(hides=True, layout=layout)
+
+
+def test_nor_is_a_bound_that_the_optimizer_keeps():
+    assert sync_away_from_the_optimum(hides=False, bound=-2) == 100 * 16
 
 
 @pytest.mark.parametrize("kind", ["stablespam", "magma"])

@@ -4,6 +4,7 @@ import gc
 import weakref
 
 import pytest
+import torch
 
 from swarmfill import ConfigError
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
@@ -59,3 +60,14 @@ def test_weights_that_may_or_may_not_hold_the_unsent_steps_are_refused(configs):
         program.adapter(Replica).found(configs[0]).close()
     gc.collect()
     assert program.sampler.state == before and first() is None
+
+
+def test_edited_weights_are_refused_also_beside_an_unused_parameter(configs):
+    program = Program()
+    program.model[0] = torch.nn.Parameter(torch.arange(1.0, 9.0))
+    with (first := program.adapter(StreamingDiLoCo, first=0)).found(configs[0]) as worker:
+        program.train(worker, 30)
+    first.synced()
+    program.model[1].data.mul_(0.9)
+    with pytest.raises(ConfigError, match="the model has been changed since its worker left"):
+        program.adapter(Replica, probe=False).found(configs[0]).close()

@@ -37,7 +37,7 @@ def take_over(sampler: Sampler | None, params: Iterable[torch.Tensor]) -> None:
     sums = Checksum(params).values
     own, given = ({s for each in side for s in each.values} for side in (left.own, left.given))
     is_own, is_given = bool(sums & own - given), bool(sums & given - own)
-    if sums & given and not is_own:
+    if (is_given or (sums & given and own <= given)) and not is_own:
         state = sampler.state
     elif is_own and not is_given:
         state = left.state

@@ -1,7 +1,8 @@
 """Finds out an optimizer that works the weights out from its state, and so undoes each sync.
 
 Its state need not resemble the weights, as FTRL's does not. So this watches a few of the weights
-themselves. See journal/bugs/own-ftrl-undoes-every-sync.md.
+themselves. A gradient can take a sync back too, so before a refusal one value is stepped with next
+to none. See journal/bugs/own-ftrl-undoes-every-sync.md.
 """
 
 from __future__ import annotations
@@ -20,6 +21,8 @@ _PARAMETERS, _VALUES = 4, 256
 _MARGIN = 3
 """A sync is judged if it is so many times a step, and undone if it shrinks so many times in one."""
 _IN_A_ROW = 3
+_MUTED = 2**-10
+"""An optimizer may divide by its gradient, so that is not made zero."""
 
 
 class _Watched:
@@ -33,18 +36,49 @@ class _Watched:
         self.shift: torch.Tensor | None = None
         """What syncs have added since the last step."""
         self.undone = 0
+        self._is_judged = self._is_cleared = False
+        self._muted: int | None = None
 
     def read(self) -> torch.Tensor:
-        rows = local(self._param)
-        return rows.take(self._places.to(rows.device)).float()
+        return self._values_of(local(self._param))
+
+    def begin_step(self) -> torch.Tensor:
+        shift, last = self.shift, self._last_step
+        self._is_judged, self._muted = False, None
+        if shift is not None and last is not None and not self._is_cleared:
+            self._is_judged = bool(_MARGIN * last.norm() < shift.norm())
+            if self._is_judged and self.undone == _IN_A_ROW - 1:
+                self._muted = self._mute_one(shift, last)
+        return self.read()
 
     def stepped(self, step: torch.Tensor) -> None:
-        if self.shift is not None and self._last_step is not None:
-            moves = torch.stack([self.shift, self._last_step, self.shift + step])
-            shift, usual, left = moves.norm(dim=1).tolist()
-            if _MARGIN * usual < shift:
-                self.undone = self.undone + 1 if _MARGIN * left < shift else 0
-        self.shift, self._last_step = None, step
+        shift, self.shift, self._last_step = self.shift, None, step
+        if shift is not None and self._is_judged:
+            is_undone, at = _undoes(step, shift), self._muted
+            if is_undone and self.undone == _IN_A_ROW - 1:
+                self._is_cleared = at is not None and not _undoes(step[at], shift[at])
+                is_undone = at is not None and not self._is_cleared
+            self.undone = self.undone + 1 if is_undone else 0
+
+    def _mute_one(self, shift: torch.Tensor, last_step: torch.Tensor) -> int | None:
+        """Takes the gradient from the value that was shifted most, of those not at a bound."""
+        if (gradient := self._param.grad) is None:
+            return None
+        gradient = gradient if gradient.is_sparse else local(gradient)
+        at_a_bound = (last_step == 0) & (self._values_of(gradient.to_dense()) != 0)
+        if not (free := shift.masked_fill(at_a_bound, 0)).any():
+            return None
+        factors = torch.ones(gradient.shape, dtype=gradient.dtype, device=gradient.device)
+        factors.view(-1)[int(self._places[at := int(free.abs().argmax())])] = _MUTED
+        gradient.mul_(factors)
+        return at
+
+    def _values_of(self, rows: torch.Tensor) -> torch.Tensor:
+        return rows.take(self._places.to(rows.device)).float()
+
+
+def _undoes(step: torch.Tensor, shift: torch.Tensor) -> bool:
+    return bool(_MARGIN * ((shift + step) * shift).sum() < shift.square().sum())
 
 
 class UndoWatch:
@@ -73,7 +107,7 @@ class UndoWatch:
             plain = (p for p in params if type(local(p)) is torch.Tensor and local(p).numel())
             trained = sorted((p for p in plain if p.grad is not None), key=torch.numel)
             self._watched = {id(param): _Watched(param) for param in trained[-_PARAMETERS:]}
-        before = [(each, each.read()) for each in self._watched.values()]
+        before = [(each, each.begin_step()) for each in self._watched.values()]
         yield
         for each, values in before:
             each.stepped(each.read() - values)
