@@ -10,6 +10,8 @@ _MARK = b"\xba\x7c\xe1\x9d\xf5\xc8"
 """So long that no note of the program's own has it by chance."""
 _ENTRY = struct.Struct(f"<{len(_MARK)}sI?B")
 _MAX_SAMPLES = 255
+_TOO_MANY = (1 << 64) - 1
+"""No sample has this index. It stands for more than a note can name."""
 LONGEST_BYTES = _ENTRY.size + 8 * _MAX_SAMPLES
 
 
@@ -22,7 +24,7 @@ class Note(NamedTuple):
 
 
 def encode_note(inner_step: int, faulty: bool, samples: Sequence[int]) -> bytes:
-    named = samples if len(samples) <= _MAX_SAMPLES else ()
+    named = samples if len(samples) <= _MAX_SAMPLES else (_TOO_MANY,)
     head = _ENTRY.pack(_MARK, inner_step, faulty, len(named))
     return head + struct.pack(f"<{len(named)}Q", *named)
 

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import math
 from collections import deque
+from typing import NamedTuple
 
-_REMEMBERED = 64
+_REMEMBERED, _GROWTH, _SELDOM = 64, 1.125, 100
 _MARGIN = 2
 """So many times the share that has failed so far still counts as usual."""
 _LEAST_SHARE, _MOST_SHARE = 1e-4, 0.1
@@ -17,6 +18,14 @@ _Tally = tuple[int, int]
 """How many reads have failed, and of how many."""
 
 
+class Usual(NamedTuple):
+    """What a worker's reads have shown, for a newcomer, which may begin in an outage."""
+
+    failures: int = 0
+    reads: int = 0
+    lasting_share: float = 0.0
+
+
 class Reads:
     """One worker's reads of a data set, pooled over its batches and probes.
 
@@ -24,12 +33,23 @@ class Reads:
     compared with those before. So failures that come in an outage never make it look usual.
     """
 
-    def __init__(self) -> None:
-        self._count = self._failures = 0
+    def __init__(self, before: Usual | None = None) -> None:
+        self._usual = before or Usual()
+        self._failures, self._count, self._lasting_share = self._usual
         self._failed_at: deque[int] = deque(maxlen=_REMEMBERED)
         self.of_group = 0, 0
         """How many samples the run has given up, and has been through. A newcomer goes by them."""
-        self._lasting_share = 0.0
+
+    def usual(self) -> Usual:
+        """It changes seldom, since standbys fetch it each time."""
+        has_grown = self._count > self._usual.reads * _GROWTH and not self.are_suspicious
+        if has_grown or self._lasting_share > self._usual.lasting_share:
+            self._usual = Usual(self._failures, self._count, self._lasting_share)
+        return self._usual
+
+    def seldom_fail(self, samples: int) -> bool:
+        """Whether so few batches of this size fail that trying each again costs next to nothing."""
+        return self._failures * samples * _SELDOM < self._count
 
     def note(self, samples: int, failed: bool) -> None:
         """A batch is one failure, however many samples fail, since they may share a file."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import logging
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -15,6 +16,8 @@ log = logging.getLogger(__name__)
 
 _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
+_MAX_ASIDE = 1024
+"""Beyond so many batches, the earliest have their last try before their epoch's end."""
 
 
 class BatchPool:
@@ -35,6 +38,7 @@ class BatchPool:
         self._next: int = state["next"]
         self._length: int = state["length"]
         self._returned: list[str] = state["returned"][::-1]
+        self._aside: list[str] = list(state["aside"])
         self._sorted = True
         self._alone = False
         self._dangerous: list[Span] = []
@@ -47,7 +51,9 @@ class BatchPool:
 
         `lent` are the spans in leases that have a record, and `first_lent` is where the rest begin.
         """
-        lent, returned = list(lent), sorted(self._returned)
+        lent, returned, aside = list(lent), sorted(self._returned), self._aside
+        while aside and (len(aside) > _MAX_ASIDE or self.is_pressing(spans.from_text(aside[0]))):
+            self.quarantine.append(spans.from_text(aside.pop(0)).noting(aside=False))
         starts = [span.start for span in (*self.quarantine, *lent) if not span.record.owed]
         starts += (spans.from_text(text).start for text in returned[:1])
         starts += () if first_lent is None else (first_lent,)
@@ -61,6 +67,7 @@ class BatchPool:
             steps=self.step,
             next=self._next,
             returned=returned,
+            aside=list(aside),
             quarantine=sorted(map(spans.to_text, self.quarantine)),
             open=min(starts, default=None),
             owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
@@ -83,7 +90,9 @@ class BatchPool:
 
     def put(self, returned: Iterable[Span]) -> None:
         for span in returned:
-            if span.noted:
+            if span.record.aside:
+                bisect.insort(self._aside, spans.to_text(span))
+            elif span.noted:
                 self.quarantine.append(span)
             else:
                 self._returned.append(spans.to_text(span))
@@ -148,8 +157,8 @@ class BatchPool:
 
     def take_all(self) -> list[Span]:
         """Takes out every batch that is not fresh."""
-        found = [*map(spans.from_text, self._returned), *self.quarantine]
-        self._returned, self.quarantine = [], []
+        found = [*map(spans.from_text, self._returned + self._aside), *self.quarantine]
+        self._returned, self._aside, self.quarantine = [], [], []
         return found
 
     def _take_returned(self, count: int) -> Span | None:

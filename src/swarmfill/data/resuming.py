@@ -31,6 +31,7 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "quarantine": [],  # Those with a record, and those that wait for one of them.
         "leases": {},  # By worker, its `Account` as text.
         "open": None,  # The first position in those three that is not merely owed.
+        "aside": [],  # Spans of the present epoch that wait for its end, as text and in order.
         "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
         "owed": 0,  # How many samples the last worker was spared.
         "retrying": False,  # Some of those can be dealt, or have been.
@@ -50,7 +51,7 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
     if "quarantine" in saved:
-        return copied(saved) | {"parts": list(saved.get("parts", ()))}
+        return copied(saved) | {key: list(saved.get(key, ())) for key in ("parts", "aside")}
     settings, values, unused = old_samplers.read(saved, seed)
     state = first_state(settings) | copy.deepcopy(values)
     pool = BatchPool(state, SampleOrder(state))

@@ -13,6 +13,7 @@ from typing import Any
 from swarmfill.data import batch_notes, leases, resuming, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
+from swarmfill.data.outages import Usual
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.settling import Settlement
 from swarmfill.data.shuffle import SampleOrder
@@ -83,6 +84,8 @@ class Sampler:
         """Whether the program has asked for a batch of the coming step. It is not replicated."""
         self.leftover: object = None
         """What a DiLoCo's worker has left for the next adapter in this process."""
+        self.usual_reads = Usual()
+        """How reads have fared here, or on the donor. It is seeded, and not replicated."""
         self.in_hand = 0
         """The position in `lease` of the batch that the next `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
@@ -222,6 +225,10 @@ class Sampler:
         state = self.state.copy()  # Another thread may be advancing it.
         return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
+    def failures(self) -> tuple[int, int]:
+        """How many samples are given up or put aside, and how many the run has been through."""
+        return self.skipped + len(self.state["aside"]), self.first_open()
+
     def faces_suspect(self) -> bool:
         """Whether the only worker's next batch is one on which another worker was lost."""
         if self.lease:
@@ -232,7 +239,8 @@ class Sampler:
 
     def returned(self) -> list[Span]:
         """The batches that were handed out and are back, but for those that are owed."""
-        found = map(spans.from_text, (*self.state["returned"], *self.state["quarantine"]))
+        state = self.state
+        found = map(spans.from_text, (*state["returned"], *state["quarantine"], *state["aside"]))
         return [span for span in found if not span.record.owed]
 
     def _deal(self, pool: BatchPool, size: int) -> list[Span]:

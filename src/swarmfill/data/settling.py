@@ -69,6 +69,8 @@ class Settlement:
             if convicted:
                 pool.put(rest := self._give_up(batch, note))
                 self.overflows = max(self.overflows, 0 if rest else batch.record.doubts)
+            elif note.samples and len(batch.record.faults) == quarantine.MAX_FAULTS - 1:
+                pool.put([batch.noting(aside=not (batch.record.owed or pool.is_pressing(batch)))])
             elif note is failure and together:
                 pool.put([quarantine.scattered(batch, pool.step)])
             else:

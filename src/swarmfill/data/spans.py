@@ -40,6 +40,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The first two workers on which it failed in any way."""
     due: int = 0
     """It is not handed out before this step."""
+    aside: bool = False
+    """It could not be read, and its last try waits for its epoch's end, in case of an outage."""
 
     missing: tuple[str, ...] = ()
     """The workers that have been absent since they got it, and may yet turn out to be late."""

@@ -10,6 +10,8 @@ from tests.data.updates import update
 
 
 class Storage:
+    length = 200_000
+
     def __init__(self, monkeypatch):
         self.now_s = self.waited_s = self.read_s = self._back_at_s = 0.0
         self.ruined, self._is_away = (), bool
@@ -24,7 +26,7 @@ class Storage:
         self.waited_s += seconds
 
     def __len__(self):
-        return 200_000
+        return self.length
 
     def __getitem__(self, index):
         if index in self.ruined or (self.now_s < self._back_at_s and self._is_away(index)):
@@ -48,8 +50,18 @@ def train(sampler, dataset, steps, reader=None, **options):
     """A lone worker's steps. Without a `reader`, it is a new worker."""
     reader = reader or loader.Loader(sampler, dataset, options)
     for _ in range(steps):
+        if sampler.done:
+            break
         batch, notes = reader.load(0, 1, 0), {}
         if isinstance(batch, loader.Unreadable):
             notes[0] = Sampler.put_back(faulty=True, samples=batch.samples)
         sampler.advance(dataclasses.replace(update(1, [0]), notes=notes))
     return reader
+
+
+def skipped_in_the_end(sampler, reader):
+    """Passes over the epoch's remaining fresh batches, and trains on all others."""
+    sampler.state["next"] = sampler.length - sampler.state["batch_size"]
+    while not sampler.done:
+        train(sampler, None, 1, reader)
+    return sampler.skipped

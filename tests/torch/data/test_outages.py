@@ -3,10 +3,14 @@
 import random
 
 import pytest
+import torch
 
 from swarmfill import Sampler
+from swarmfill.data.outages import Usual
+from swarmfill.torch import Replica
 from swarmfill.torch.data import loader
-from tests.torch.data.storage import Forgiving, Storage, train, without_nones
+from tests.torch.data.storage import Forgiving, Storage, skipped_in_the_end, train, without_nones
+from tests.torch.support import together
 
 
 @pytest.fixture
@@ -20,7 +24,7 @@ def test_a_worker_that_starts_in_an_outage_waits(storage, before):
     train(sampler, storage, before)
     storage.go_away(lambda index: index % 2)
     train(sampler, storage, 30)
-    assert sampler.skipped == 0 and sampler.first_open() > 32 * (before + 20)
+    assert sampler.failures()[0] == 0 and sampler.first_open() > 32 * (before + 20)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -32,15 +36,48 @@ def test_an_outage_of_one_server_costs_no_sample(storage, seed, servers, batch_s
     reader = train(sampler, storage, 100)
     storage.go_away(lambda index: index % servers == seed % servers)
     train(sampler, storage, 50, reader)
-    assert sampler.skipped == 0 and storage.waited_s
+    assert skipped_in_the_end(sampler, reader) == 0 and storage.waited_s
 
 
 def test_an_outage_of_one_small_file_that_is_read_in_order_is_waited_out(storage):
     sampler = Sampler(len(storage), 8, shuffle=False)
     sampler.state["next"] = 80_000
     storage.go_away(lambda index: 80_040 <= index < 80_440)
-    train(sampler, storage, 200)
-    assert sampler.skipped <= 3 * 8 and storage.waited_s
+    assert skipped_in_the_end(sampler, train(sampler, storage, 200)) == 0 and storage.waited_s
+
+
+@pytest.mark.parametrize("kind", [Storage, Forgiving])
+@pytest.mark.parametrize(("batch_size", "away"), [(8, 1), (8, 5), (400, 300)])
+def test_an_outage_that_is_too_small_to_be_seen_costs_no_sample(
+    monkeypatch, kind, batch_size, away
+):
+    storage, sampler, used = kind(monkeypatch), Sampler(200_000, batch_size, shuffle=False), []
+    reader = loader.Loader(sampler, storage, {"collate_fn": without_nones})
+    load = reader.load
+
+    def recording(*place):
+        used.extend(batch if type(batch := load(*place)) is list else ())
+        return batch
+
+    reader.load = recording
+    storage.go_away(range(300 * batch_size, 300 * batch_size + away).__contains__)
+    train(sampler, storage, 320, reader)
+    storage.now_s, reached = storage.now_s + 20, sampler.state["next"]
+    assert skipped_in_the_end(sampler, reader) == 0
+    assert sorted(used)[:-batch_size] == list(range(reached))
+
+
+def test_a_joiner_waits_out_a_small_outage_that_collate_fn_hides(monkeypatch, caplog, configs):
+    def replica():
+        model, sampler = torch.nn.Linear(1, 1), Sampler(200_000, 32)
+        return Replica(model, torch.optim.SGD(model.parameters()), sampler=sampler, probe=False)
+
+    storage, donor, joiner = Forgiving(monkeypatch), replica(), replica()
+    train(donor.sampler, storage, 100, collate_fn=without_nones)
+    together(configs, [donor, joiner], lambda *_: None)
+    storage.go_away(lambda index: index % 16 == 0)
+    train(joiner.sampler, storage, 30, collate_fn=without_nones)
+    assert storage.waited_s and "gave None for samples" not in caplog.text
 
 
 @pytest.mark.parametrize("share", [0.002, 0.02, 0.05])
@@ -49,13 +86,22 @@ def test_a_steady_share_of_bad_samples_costs_no_wait_not_even_a_joiners(storage,
     storage.ruined = {*dice.sample(range(len(storage)), int(share * len(storage)))}
     for _ in range(2):
         train(sampler, storage, 100)
-    assert sampler.skipped and not storage.waited_s
+    assert sampler.failures()[0] and not storage.waited_s
+
+
+def test_nor_do_their_last_tries_at_the_epochs_end(storage):
+    storage.length, storage.ruined = 3200, range(0, 3200, 40)
+    sampler = Sampler(len(storage), 16)
+    while not sampler.done:
+        sampler.usual_reads = Usual()
+        train(sampler, storage, 50)
+    assert sampler.skipped == 80 and not storage.waited_s
 
 
 def test_a_large_share_of_bad_samples_costs_one_wait(storage):
     sampler, storage.ruined = Sampler(len(storage), 4), range(0, len(storage), 3)
-    train(sampler, storage, 60)
-    assert sampler.skipped and loader.OUTAGE_S <= storage.waited_s < 1.1 * loader.OUTAGE_S
+    assert skipped_in_the_end(sampler, train(sampler, storage, 60))
+    assert loader.OUTAGE_S <= storage.waited_s < 1.1 * loader.OUTAGE_S
 
 
 @pytest.mark.parametrize("before", [0, 100])
@@ -83,4 +129,4 @@ def test_a_bad_sample_does_not_prolong_an_outage_or_hide_the_next(storage):
     for _ in range(2):
         storage.go_away(lambda index: index % 2)
         train(sampler, storage, 30, reader)
-    assert sampler.skipped == 1 and storage.waited_s < 2 * 30
+    assert skipped_in_the_end(sampler, reader) == 1 and storage.waited_s < 2 * 30

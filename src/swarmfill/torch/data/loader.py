@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.utils.data import DataLoader, default_collate
 
-from swarmfill.data.outages import Reads
+from swarmfill.data.outages import Reads, Usual
 from swarmfill.data.sampler import Batch, Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.torch.data.reading import Partial, Probe, Reader, collated
@@ -59,9 +59,10 @@ class Seen:
     in_ruins: bool = False
     """A whole wait has not helped, and no fresh batch has loaded since."""
 
-    def turn_to(self, dataset: Any) -> None:
+    def turn_to(self, dataset: Any, donors: Usual) -> None:
         if dataset is not self.dataset:
-            vars(self).update(vars(Seen(dataset)))
+            reads = Reads(donors if self.dataset is None else None)
+            vars(self).update(vars(Seen(dataset, reads=reads)))
 
 
 class Loader:
@@ -93,18 +94,19 @@ class Loader:
         self._batches: Iterator[Any] = iter(())
         self._loader = self._new_loader()
         self._seen = seen or Seen()
-        self._seen.turn_to(dataset)
+        self._dataset = dataset
         self._probed_at = -math.inf
 
     def load(self, rank: int, size: int, inner_step: int) -> Any:
         """The collated batch of `Sampler.batch`, which must not be empty, or `Unreadable`."""
+        self._seen.turn_to(self._dataset, self._sampler.usual_reads)
         place = rank, size, inner_step
         batch, ahead = self._own(self._sampler.batch(*place)), self._order.peek()
         foreseen = isinstance(ahead, Batch) and (ahead, ahead.seed) == (batch, batch.seed)
         loaded = self._next(None if foreseen else map(self._own, self._sampler.forecast(*place)))
         if isinstance(loaded, _Failure):
             log.warning("Loading failed, and is tried again: %s", _said(loaded.error))
-            self._seen.reads.of_group = self._sampler.skipped, self._sampler.first_open()
+            self._seen.reads.of_group = self._sampler.failures()
             loaded = self._load_again(batch)
         elif not isinstance(loaded, Partial):
             self._seen.in_ruins = False
@@ -113,8 +115,10 @@ class Loader:
             self._probed_at = time.monotonic()
         if isinstance(loaded, Unreadable):
             return loaded
-        self._seen.last_read = batch
+        self._seen.last_read, self._sampler.usual_reads = batch, self._seen.reads.usual()
         if isinstance(loaded, Partial):
+            if batch.faults or self._seen.reads.seldom_fail(len(batch)):
+                return Unreadable(list(loaded.missing))
             log.warning("The data set gave None for samples %s.", list(loaded.missing))
             return loaded.collated
         self._seen.reads.note(len(batch), failed=False)

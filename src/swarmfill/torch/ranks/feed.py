@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from swarmfill.data.leases import Lease
+from swarmfill.data.outages import Usual
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.torch.data.loader import Loader, Seen, Unreadable
@@ -17,7 +18,7 @@ from swarmfill.torch.ranks.node import Node
 
 log = logging.getLogger(__name__)
 
-_Sent = tuple[dict[str, Any], Lease | None, int]
+_Sent = tuple[dict[str, Any], Lease | None, int, Usual]
 
 
 class Feed:
@@ -70,17 +71,20 @@ class Feed:
         if sampler := self._sampler:
             # One call copies it all, so no other thread runs in between.
             state = {**sampler.state, "leases": {}}
-            packed = msgspec.msgpack.encode([state, sampler.lease, sampler.in_hand])
+            packed = msgspec.msgpack.encode(
+                [state, sampler.lease, sampler.in_hand, sampler.usual_reads]
+            )
             if packed != self._sent:
                 self._take(packed)
                 self._sent = packed
 
     def load(self, rank: int, size: int, inner_step: int) -> Unreadable | None:
         """On rank 0, in the place of a `Loader`. If any rank's samples fail, the batch does."""
-        assert self._mirror
+        assert self._mirror and self._sampler
         self.hand_out()
         short = len(self._mirror.batch(rank, size, inner_step)) < self._node.size
         failures = [each for each in self._load(rank, size, inner_step) if each is not None]
+        self._sampler.usual_reads = self._mirror.usual_reads
         if failures:
             return Unreadable(sorted({sample for each in failures for sample in each}))
         self.repeats = self._node.size if short else 1
@@ -88,9 +92,9 @@ class Feed:
 
     def _take_state(self, packed: bytes) -> None:
         assert self._mirror
-        state, lease, self._mirror.in_hand = msgspec.msgpack.decode(packed, type=_Sent)
+        state, lease, self._mirror.in_hand, usual = msgspec.msgpack.decode(packed, type=_Sent)
         self._mirror.state.update(state)
-        self._mirror.lease = lease
+        self._mirror.lease, self._mirror.usual_reads = lease, usual
 
     def _load_own(self, rank: int, size: int, inner_step: int) -> list[int] | None:
         self.batch = self.loader.load(rank, size, inner_step)

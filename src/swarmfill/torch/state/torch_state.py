@@ -13,6 +13,8 @@ from typing import Any
 import torch
 from torch.utils import _pytree as pytree
 
+from swarmfill.data.outages import Usual
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.roots import Seals
 from swarmfill.state import condition, placement
@@ -35,7 +37,7 @@ from swarmfill.torch.state.upgrading import upgraded
 from swarmfill.torch.state.weights import Weights
 
 _Survey = tuple[tensors.Flat, dict[str, Place]]
-_BY_WORKER = frozenset(("buffers", "extra", "objects", "statistics"))
+_BY_WORKER = frozenset(("buffers", "extra", "objects", "reads", "statistics"))
 """The entries of a description's seeded state that are the worker's own."""
 
 
@@ -108,6 +110,7 @@ class TorchState:
         )
         self.stepped_buffers: set[str] = set()
         """The seeded buffers that `after_step` has written, which a repair takes from its donor."""
+        self._sampler = next((s for s in objects.values() if isinstance(s, Sampler)), None)
         self._seeded = [Component(name, each) for name, each in (seeded or {}).items()]
         self._settings = {
             **{component.name: component.kind for component in self._components},
@@ -330,6 +333,8 @@ class TorchState:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
         statistics = self._copy_statistics()
         seeded = {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
+        if self._sampler and self._sampler.usual_reads.reads:
+            seeded["reads"] = [self._sampler.length, *self._sampler.usual_reads]
         stepped = sorted(self.stepped_buffers & seeded["buffers"].keys())
         return seeded | {"stepped": stepped} if stepped else seeded
 
@@ -459,6 +464,8 @@ class TorchState:
             self._weights.load_seeded(seeded)
         self._weights.load_buffers(seeded.get("stepped_values", {}))
         self.stepped_buffers.update(seeded.get("stepped", ()))
+        if self._sampler and (reads := seeded.get("reads")) and reads[0] == self._sampler.length:
+            self._sampler.usual_reads = Usual(*reads[1:])
         for name, live in self.statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)
