@@ -18,9 +18,11 @@ class Entry(NamedTuple):
     """Of its offer. 0 if it has sent none."""
     offered: int = 0
     """How many batches of the lease this offer covers, together with the earlier offers."""
-    still: bool = False
-    """It has not moved the part's rows for padding."""
+    still: int = 0
+    """The part's rows for padding that it has not moved. See `stillness`."""
     claim: Claim = Claim()
+    owed: float = 0.0
+    """If it has missed the sync while it trains, the weight of the work that it will send later."""
 
 
 class Header(NamedTuple):

@@ -17,6 +17,8 @@ class Sync(NamedTuple):
     counted: Mapping[str, Entry]
     """The entries of the workers whose offers are in its mean."""
     screening: Screening = Screening(Memory.of(1))
+    owed: float = 0.0
+    """The weight that has missed it. The mean leaves room for that, as it counts in a later one."""
 
     @property
     def weight(self) -> float:

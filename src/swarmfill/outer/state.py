@@ -6,6 +6,7 @@ It needs no model: all that `apply` reads is in the update or in the state that 
 from __future__ import annotations
 
 import logging
+import math
 import threading
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
@@ -14,7 +15,7 @@ import numpy as np
 
 from swarmfill.data.lending import staying
 from swarmfill.errors import ProtocolError
-from swarmfill.outer import buffers, last_word
+from swarmfill.outer import buffers, last_word, stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.momentum import for_group
@@ -186,7 +187,8 @@ class OuterState:
             if screening.put_off:
                 break
             counted = {n: each for n, each in entries.items() if each.weight and n in senders}
-            syncs.append(Sync(number, {} if screening.void else counted, screening))
+            owed = math.fsum(each.owed for each in entries.values())
+            syncs.append(Sync(number, {} if screening.void else counted, screening, owed))
             held.update(screening.held)
         if syncs:
             self._name_spoiled({name for name, header in headers.items() if header.spoiled})
@@ -204,8 +206,8 @@ class OuterState:
         turn, part = divmod(sync.number, len(self.names))
         rate = self.outer.get("outer_rate", 1.0)
         momentum = self.outer.get("outer_momentum", for_group(group_size))
-        still = self.padding[part] if all(each.still for each in sync.counted.values()) else []
-        return Step(total, self.bits, sync.weight, rate, momentum, turn, still)
+        still = stillness.still_in_all(self.padding[part], {e.still for e in sync.counted.values()})
+        return Step(total, self.bits, sync.weight + sync.owed, rate, momentum, turn, still)
 
     def _step_buffers(self, sync: Sync, total: memoryview) -> None:
         rows = self.buffer_rows(np.frombuffer(total, np.uint8).reshape(self.rows, -1), sync.number)

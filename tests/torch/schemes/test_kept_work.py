@@ -2,12 +2,16 @@
 
 import threading
 
+import msgspec
 import pytest
 import torch
 
-from swarmfill import Sampler
+from swarmfill import Sampler, Update
+from swarmfill.outer.header import Entry, Header
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.streaming.offers import Work
+from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.torch.schemes.streaming.synced import Synced
 from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import together
@@ -106,3 +110,15 @@ def test_work_that_would_overflow_the_sum_is_not_kept(configs, scheme):
             model[0].sum().backward()
             commit = worker.commit()
     assert commit.contributors and model[0].max() < 0
+
+
+def test_work_counts_for_no_more_because_another_worker_has_missed_the_sync():
+    def header(**entry):
+        return msgspec.msgpack.encode(Header((Entry(**entry),), due=1))
+
+    synced = Synced([64], torch.float32, Rule(4, 1.0, 0.0))
+    synced.outer = {"outer_momentum": 0.0}
+    total = synced.rule.offer(torch.zeros(64), torch.full([64], 15.0)).numpy().tobytes()
+    notes = {0: header(weight=1.0), 1: header(owed=2.0)}
+    synced.apply(Update(1, ("a",), 1.0, total, (), (0,), 2, ("b",), (1,), notes=notes))
+    assert synced.weights(0).tolist() == pytest.approx([5] * 64)

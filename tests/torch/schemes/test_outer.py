@@ -90,3 +90,28 @@ def test_the_row_for_padding_moves_only_if_it_is_trained(configs, streams, tied)
             worker.commit()
     for weights in (table, replica.synced()["1.weight"] if streams else table):
         assert weights[4].max() < -0.1 if tied else not weights[4].any()
+
+
+@pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])
+def test_one_tables_trained_row_for_padding_does_not_move_anothers(configs, streams):
+    model = nn.Sequential(*(nn.Embedding(9, 48, padding_idx=4) for _ in "ab"))
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    if streams:
+        replica = StreamingDiLoCo(model, optimizer, inner_steps=4, parts=1)
+    else:
+        replica = Replica(model, optimizer, compression=Quantized(4))
+    with replica.found(configs[0]) as worker:
+        while worker.step < 20:
+            (model[0].weight.sum() + model[1](torch.arange(9)).sin().sum()).backward()
+            worker.commit()
+    for weights in (model.state_dict(), replica.synced() if streams else model.state_dict()):
+        assert weights["0.weight"][4].max() < -0.1 and not weights["1.weight"][4].any()
+
+
+def test_a_run_of_028297a_keeps_its_momentum_through_a_second_restore(configs, tmp_path):
+    path = DATA / "028297a/sampled_streaming.safetensors"
+    for name in "ab":
+        step = swarmfill.restore((run := Run(programs.sampled_streaming)).state, path)
+        assert run.training._synced.outer == {"outer_rate": 1.0, "outer_momentum": 0.9}
+        with run.training.found(configs[0], step=step) as worker:
+            path = worker.save(tmp_path / name)

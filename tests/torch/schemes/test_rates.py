@@ -28,13 +28,6 @@ def either_timing(request):
     return request.param
 
 
-def assert_under_twice_the_rate(move, timing):
-    """At the real timing, an open bug can take the weights a little past that."""
-    if timing == "free" and 2e-3 <= move < 3e-3:
-        pytest.xfail("journal/bugs/missed-sync-counts-for-more.md")
-    assert move < 2e-3
-
-
 def sgd(rate):
     return lambda params: torch.optim.SGD(params, rate)
 
@@ -113,7 +106,7 @@ def test_one_workers_wild_offers_are_held_back(
 
     together(configs, replicas, loop)
     assert max(moves) > 2e-4 and held_back(caplog) == {f"w{wild}"}
-    assert_under_twice_the_rate(max(moves), either_timing)
+    assert max(moves) < 2e-3
 
 
 @each_scheme
@@ -142,7 +135,7 @@ def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(
     steps, [(before, since)] = max(together(configs, replicas, loop)), start
     assert held_back(caplog) == {"w2"}
     moves = [(each - groups_weight(replicas[0])).abs().max() for each in (before, first)]
-    assert_under_twice_the_rate(max(moves[0] / (steps - since), moves[1] / steps), either_timing)
+    assert max(moves[0] / (steps - since), moves[1] / steps) < 2e-3
 
 
 @each_scheme
@@ -394,5 +387,4 @@ def test_optimizers_of_one_name_may_need_very_different_rates(configs, either_ti
     adam, plain = (type("Own", (kind,), {}) for kind in (torch.optim.Adam, torch.optim.SGD))
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
     move = moves_of_the_first(configs, scheme, makers, factor=0.01)
-    assert move > 1e-4
-    assert_under_twice_the_rate(move, either_timing)
+    assert 1e-4 < move < 2e-3

@@ -453,13 +453,13 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
         """Starts the next round, and returns whether the state was reloaded meanwhile."""
-        reloaded = False
+        reloaded = kept = False
         while True:
             round, end = thread.next_round()
             reloaded |= end.reloaded
-            kept = False
             if self._outdated:
                 self._take_load()
+                kept = False
             elif self._held != round.steps:
                 kept = self._take_masters(self._missed)
             if end.renew:

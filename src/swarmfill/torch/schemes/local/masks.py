@@ -10,10 +10,10 @@ from collections.abc import Collection, Mapping, Sequence
 import torch
 
 from swarmfill.errors import UnsupportedValue
+from swarmfill.outer.passes import BLOCK_VALUES
 
 _LARGE = 5e3
-"""The mildest usual mask is -1e4. It must also be so many times the usual weight."""
-_SAMPLED = 1024
+"""The mildest usual mask is -1e4. It must also be so many times a value of its block."""
 
 
 def require_none(
@@ -28,16 +28,22 @@ def require_none(
     start = 0
     for piece in pieces:
         if len(piece) and max(map(abs, map(float, piece.aminmax()))) >= _LARGE:
-            sample = torch.cat([each[:: len(each) // _SAMPLED + 1] for each in pieces])
-            least = _LARGE * max(float(sample.abs().median()), 1.0)
             first = bisect.bisect(edges, start)
             cuts = [edge - start for edge in edges[first:] if edge < start + len(piece)]
-            for name, own in zip(names[first:], piece.tensor_split(cuts), strict=False):
-                if (own.abs() >= (least if name in decayed else math.inf)).any():
+            by_name = (each.tensor_split(cuts) for each in (piece, _towering(piece)))
+            for name, own, towers in zip(names[first:], *by_name, strict=False):
+                if own.isinf().any() or (name in decayed and towers.any()):
                     raise UnsupportedValue(
                         name,
                         f"it is trained, and holds {float(own[own.abs().argmax()]):.3g}, which "
                         "would spoil every offer. Nothing was started. Keep a mask in a buffer, "
-                        "and add it in `forward`",
+                        "and add it in `forward`. Give any other weight of that size no decay",
                     )
         start += len(piece)
+
+
+def _towering(piece: torch.Tensor) -> torch.Tensor:
+    """Whether each value dwarfs another of its block."""
+    sizes = torch.nn.functional.pad(piece, (0, -len(piece) % BLOCK_VALUES), value=math.inf)
+    blocks = sizes.abs().view(-1, BLOCK_VALUES)
+    return (blocks >= _LARGE * blocks.amin(1, keepdim=True).clamp(min=1)).view(-1)[: len(piece)]

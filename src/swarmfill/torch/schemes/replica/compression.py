@@ -12,6 +12,7 @@ import numpy as np
 import torch
 
 from swarmfill.group.events import Reduction
+from swarmfill.outer import stillness
 from swarmfill.outer.passes import BLOCK_VALUES
 from swarmfill.torch.schemes.quantizer import Quantizer, pieces, scales
 from swarmfill.torch.schemes.vector import Vector
@@ -20,8 +21,8 @@ from swarmfill.updates.results import Update
 _SAFE_SCALE, _RECENT_STEPS = 1e36, 64
 _FLAG_SCALE = 2.0**-20
 """This is small, so that no flag is mistaken for a gradient's largest value."""
-_LOSS = struct.Struct("<xdd?")
-"""The weighted loss, its weight, and whether the padding rows had no gradient.
+_LOSS = struct.Struct("<xddI")
+"""The weighted loss, its weight, and which padding rows had no gradient.
 
 These end a note, after any entries of the sampler's.
 """
@@ -75,7 +76,7 @@ class Quantized(Dense):
         self.bits, self.reduction = self._quantizer.bits, self._quantizer.reduction
         self._vector: Vector | None = None
         self._remainder = self._next = torch.empty(0)
-        self._finite = self._still = True
+        self._finite, self._still = True, 0
         self._clippings = deque([1.0], _RECENT_STEPS)
 
     def update_bytes(self, vector: Vector) -> int:
@@ -93,8 +94,8 @@ class Quantized(Dense):
             wanted = torch.add(blocks[rows], self._remainder[rows], out=self._next[rows]).view(-1)
             encoded[rows] = piece = self._quantizer.encode(wanted)
             wanted.sub_(self._quantizer.decode(piece))
-        self._still = not any(vector.values[each].any() for each in vector.padding_rows)
-        for each in vector.padding_rows * self._still:
+        self._still = stillness.bits_of(not vector.values[row].any() for row in vector.padding_rows)
+        for each in stillness.still_in_all(vector.padding_rows, [self._still]):
             self._next.view(-1)[each] = 0
         self._finite = bool(scales(encoded).isfinite().all())
         return whole
@@ -121,8 +122,8 @@ class Quantized(Dense):
             mean = self._quantizer.decode(encoded[rows].to(blocks.device), 1 / update.weight)
             blocks[rows] = mean.view(-1, BLOCK_VALUES)
         vector.padding.zero_()
-        if losses and all(still for *_, still in losses):
-            for each in vector.padding_rows:
+        if losses:
+            for each in stillness.still_in_all(vector.padding_rows, {bits for *_, bits in losses}):
                 vector.values[each] = 0
         return scales(whole).abs().max().item() / update.weight < _SAFE_SCALE
 

@@ -91,6 +91,11 @@ class Offers:
         weight = self._weight(work) * memory.discount(self._name, claim.life)
         return Entry(weight, staged.reached, offer.still, claim), offer.rows
 
+    def owed(self, work: Work) -> float:
+        """See `Entry.owed`."""
+        is_held = self._synced.memory.holds(self._name, self._history.life)
+        return self._weight(work) if work.moves and not is_held else 0.0
+
     def encode(self, sync: int, staged: Staged) -> Offer | None:
         """An offer is made once, and sent until its sync has happened.
 

@@ -428,7 +428,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         before = self._merge(thread, header.draining)
         pending, report = any(work.steps for work in self._work), self._report()
         header = header._replace(trained_to=self._trained_to, idle_steps=self._idle_steps)
-        thread.tell(header._replace(pending=pending, report=report), resting)
+        thread.tell(header._replace(pending=pending, report=report), resting, self._work)
         if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
             self._stage(thread)
         waited_s = thread.reach(self._step)

@@ -95,6 +95,8 @@ class StreamingSyncThread(SyncThread):
         self._staged: dict[int, Staged] = {}
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
+        self._work = [Work()] * schedule.parts
+        """By part, what the trainer has yet to stage."""
         self._batch: Span | None = None
         """The batch that the step which is being timed began with. The header moves on sooner."""
         self._resting = False
@@ -134,11 +136,11 @@ class StreamingSyncThread(SyncThread):
             return True
         return False
 
-    def tell(self, header: Header, resting: bool) -> None:
+    def tell(self, header: Header, resting: bool, work: Sequence[Work]) -> None:
         """Sets the header to send. Call it before `stage`, so that no offer holds a batch that has
         yet to be reported."""
         with self._changed:
-            self._header, self._resting = header, resting
+            self._header, self._resting, self._work = header, resting, list(work)
 
     def wanted(self, step: int, collected: int, work: Sequence[Work]) -> list[int]:
         """The syncs to `stage` at this step, by a trainer that has `collected` so many.
@@ -172,7 +174,7 @@ class StreamingSyncThread(SyncThread):
         """Queues a part's copy for its sync. Returns False if the copy comes too late."""
         with self._changed:
             if in_time := sync >= self._news.syncs and not self._outsized:
-                self._staged[sync] = staged
+                self._staged[sync], self._work[self._schedule.part(sync)] = staged, Work()
             return in_time
 
     def give_up_lease(self, ruined: bool) -> None:
@@ -377,6 +379,9 @@ class StreamingSyncThread(SyncThread):
             if staged and staged.offer and not self._synced.seals.damaged:
                 spoiled |= staged.spoiled
                 header = header._replace(spoiled=spoiled)
+            if not (staged or header.hung) and self._is_leased():
+                work = self._work[self._schedule.part(sync)]
+                entry = entry._replace(owed=self._offers.owed(work))
             entries.append(_with_trainer(entry, header, header.due > at, resting))
             offers.append((rows, entry.weight))
         if spoiled:

@@ -15,6 +15,7 @@ import numpy as np
 import torch
 
 from swarmfill import shortage
+from swarmfill.outer import stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.outcome import Sync
 from swarmfill.outer.passes import Own, Rows, Step, blocks_in
@@ -43,8 +44,8 @@ class Offer:
     rows: Rows
     size: float
     """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
-    still: bool
-    """This worker has not moved the part's rows for padding."""
+    still: int
+    """See `Entry.still`."""
     base: torch.Tensor | None
     """On a device, the weights that it stands for. On the host they follow from the rows."""
     shift: torch.Tensor | None = None
@@ -199,7 +200,7 @@ class Synced(OuterState):
         part = self.part(sync)
         weights, padding = self.weights(part), self.padding[part]
         self._add_rounding(part, copy, weights, 1)
-        still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
+        still = stillness.bits_of(torch.equal(copy[r].float(), weights[r].float()) for r in padding)
         hashes = None
         if self.arrays:
             shape = self.rows, self.rule.quantizer.row_bytes
@@ -208,7 +209,8 @@ class Synced(OuterState):
             live = memory.array_of(copy)
             hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
         else:
-            rows, size = self._offer_on_device(weights, copy, padding * still)
+            padding = stillness.still_in_all(padding, [still])
+            rows, size = self._offer_on_device(weights, copy, padding)
         self._offers = {at: each for at, each in self._offers.items() if self.syncs <= at != sync}
         if self.seals.check(self.names[part], hashes, prefix=True):
             self._offers[sync] = Offer(sync, rows, size, still, None if self.arrays else copy)
@@ -238,7 +240,8 @@ class Synced(OuterState):
             sound = self._step_on_device(part, step, offer)
         elif offer:
             shift = self._take_spare(part)
-            own = Own(offer.rows, self.padding[part] * offer.still, shift.numpy())
+            still = stillness.still_in_all(self.padding[part], [offer.still])
+            own = Own(offer.rows, still, shift.numpy())
             sound = self._step_array(part, step, own)
         else:
             sound = self._step_array(part, step, None)
