@@ -30,6 +30,7 @@ typedef struct {
     Ranges still, own_still;
     uint8_t *live;
     const uint8_t *shift;
+    unsigned short margin;
 } Pass;
 
 /* One thread's values. */
@@ -102,11 +103,11 @@ static void step_run(Share *share, size_t start, size_t stop) {
 static void add_run(Share *share, size_t start, size_t stop) {
     const Pass *pass = share->pass;
     size_t rest = (stop - start) % ROW_VALUES, end = stop - rest;
-    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE);
+    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE, pass->margin);
     if (!rest) return;
     uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
     builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1,
-                               pass->step.dither + end * PLACE_STRIDE);
+                               pass->step.dither + end * PLACE_STRIDE, pass->margin);
     memcpy(pass->live + 2 * end, live, 2 * rest);
 }
 
@@ -216,13 +217,13 @@ static void release(Py_buffer **views) {
 PyObject *sync_offer(PyObject *module, PyObject *args) {
     Pass pass = {.work = offer_run};
     Py_buffer part, live, rows;
-    int width, bits, threads;
+    int width, bits, threads, flipped = 0;
     PyObject *before, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&iy*iy*w*i", variant_converter, &pass.variant, &threads, &part, &width, &live, &rows, &bits)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&iy*iy*w*i|p", variant_converter, &pass.variant, &threads, &part, &width, &live, &rows, &bits, &flipped)) return NULL;
     if (take_part(&pass, &part, width, bits, 1) && require_rows(&pass, &rows, bits) &&
         require((size_t)live.len == 2 * pass.values || (size_t)live.len == 4 * pass.values, "there is a live value for each weight") &&
         (before = new_hashes(&pass, &pass.before))) {
-        pass.offer = (Offer){part.buf, live.buf, rows.buf, width, live.len / pass.values, bits};
+        pass.offer = (Offer){part.buf, live.buf, rows.buf, width, live.len / pass.values, bits, flipped};
         Size size = run_pass(&pass, threads);
         result = Py_BuildValue("Nd", before, size.largest_scale < SCALE_LIMIT ? sqrt(size.squares) : INFINITY);
     }
@@ -260,7 +261,7 @@ PyObject *sync_add(PyObject *module, PyObject *args) {
     Py_buffer live, shift;
     int threads;
     unsigned turn;
-    if (!PyArg_ParseTuple(args, "O&iw*y*I", variant_converter, &pass.variant, &threads, &live, &shift, &turn)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&iw*y*I|H", variant_converter, &pass.variant, &threads, &live, &shift, &turn, &pass.margin)) return NULL;
     if (require(live.len % 2 == 0 && shift.len == 2 * live.len, "the shift has a float32 for each bfloat16")) {
         pass.values = live.len / 2, pass.live = live.buf, pass.shift = shift.buf, pass.step.dither = turn * TURN_STRIDE;
         run_pass(&pass, threads);

@@ -23,6 +23,7 @@ typedef struct {
     const uint8_t *synced, *live;
     uint8_t *rows;
     int synced_width, live_width, bits;
+    int flipped; /* Each row's ties go the other way. */
 } Offer;
 
 typedef struct {
@@ -49,7 +50,7 @@ typedef struct {
     void (*offer)(Offer offer, size_t rows, Size *size);
     void (*step)(Step step, size_t rows);
     void (*masked_step)(Step step, const Masks *masks); /* Of one row. */
-    void (*add)(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t dither); /* float32 onto bfloat16. */
+    void (*add)(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t dither, int32_t margin); /* float32 onto bfloat16. */
 } Arithmetic;
 
 extern const Arithmetic sync_avx512, sync_avx2, sync_portable;

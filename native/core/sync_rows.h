@@ -94,10 +94,10 @@ INLINE uint32_t hash_row(const Floats *moved) {
     return hash;
 }
 
-INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, const int bits) {
+INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipped, const int bits) {
     const int bytes = ROW_VALUES * bits / 8, top = (1 << bits) - 1;
     Words packed[ROW_VALUES / LANES] = {0};
-    const uint32_t inverted = scale.bits < INFINITE ? tie_mask(hash_row(moved)) : 0;
+    const uint32_t inverted = scale.bits < INFINITE ? tie_mask(hash_row(moved) ^ (uint32_t)flipped << 31) : 0;
     const Word divisor = {scale.bits | inverted << 31};
     EACH_VECTOR(at) {
         Floats level = moved[at / LANES] / divisor.value;
@@ -119,7 +119,7 @@ INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_wi
     for (size_t row = 0; row < rows + LAG; row++) {
         if (row >= LAG) {
             Word scale = scales[row % LAG];
-            encode_row(offer.rows, moved[row % LAG], scale, bits);
+            encode_row(offer.rows, moved[row % LAG], scale, offer.flipped, bits);
             found.squares += (double)scale.value * scale.value;
             found.largest_scale = found.largest_scale > scale.bits >> 16 ? found.largest_scale : scale.bits >> 16;
             offer.rows += row_bytes(bits);
@@ -193,14 +193,15 @@ static TARGET void masked_step(Step step, const Masks *masks) {
     else FOR_BITS(step.bits, step_at, step, 1, masks, 4);
 }
 
-static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither) {
+static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither, int32_t margin) {
+    const Ints least = (Ints){0} + margin, most = 0xffff - least;
     Words dither;
     for (int lane = 0; lane < LANES; lane++) dither[lane] = first_dither + lane * PLACE_STRIDE;
     for (; rows; rows--, live += 2 * ROW_VALUES, shift += 4 * ROW_VALUES) {
         fetch(live, 2, AHEAD_BYTES / 16), fetch(shift, 4, AHEAD_BYTES / 8);
         EACH_VECTOR(at) {
             Words sum = settled(load(live, at, 2) + load(shift, at, 4));
-            store(live, at, sum + (dither & 0xffff), 2);
+            store(live, at, sum + (Words)lesser(greater((Ints)dither & 0xffff, least), most), 2);
             dither += LANES * PLACE_STRIDE;
         }
     }

@@ -49,6 +49,7 @@ def sync_offer(
     live: memoryview,
     rows: memoryview,
     bits: int,
+    flipped: bool = False,
     /,
 ) -> tuple[bytes, float]:
     """Writes `rows`. Returns the hashes of the blocks that hold the part's weights, and the norm of
@@ -74,7 +75,9 @@ def sync_step(
     """Steps the part in place, and returns its blocks' hashes before and after. Each `still` holds
     starts and stops as int64. With this worker's `own` offer, it also writes the `shift`."""
 
-def sync_add(variant: str, threads: int, live: memoryview, shift: memoryview, turn: int, /) -> None:
+def sync_add(
+    variant: str, threads: int, live: memoryview, shift: memoryview, turn: int, margin: int = 0, /
+) -> None:
     """Adds float32 values to bfloat16 ones, with that turn's dither."""
 
 def accept_stream(fd: int, /) -> None:

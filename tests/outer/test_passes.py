@@ -65,9 +65,9 @@ class Case:
         self.live = moved.to(PRECISIONS[random.integers(2)])
         self.rows = np.zeros((blocks_in(count), row_bytes(bits)), np.uint8)
 
-    def offer(self):
+    def offer(self, flipped=False):
         bits = self.rule.quantizer.bits
-        return self.passes.offer(plain(self.part), plain(self.live), self.rows, bits)
+        return self.passes.offer(plain(self.part), plain(self.live), self.rows, bits, flipped)
 
     def step(self, total, weight, turn, still=(), own=None):
         outer = self.rule
@@ -104,8 +104,8 @@ def test_a_whole_sync_has_the_tensor_codes_bits(variant, precision, bits):
 def test_rows_of_any_values_are_the_tensor_codes(variant, precision, bits):
     for seed in range(20):
         case = Case(seed, variant, precision, bits, SPECIAL + NOT_FINITE)
-        _, norm = case.offer()
-        theirs = case.rule.quantizer.encode(case.part[0].float() - case.live.float())
+        _, norm = case.offer(flipped := seed % 3 == 0)
+        theirs = case.rule.quantizer.encode(case.part[0].float() - case.live.float(), flipped)
         ours = torch.from_numpy(case.rows)
         assert torch.equal(ours[:, 2:], theirs[:, 2:])
         assert_same(scales(ours), scales(theirs))
@@ -143,10 +143,10 @@ def test_a_shift_is_added_as_pytorch_adds_it(variant):
         case = Case(seed, variant, torch.bfloat16, 4, SPECIAL + NOT_FINITE)
         ours, shift = case.part[0], values(case.random, case.count, SPECIAL + NOT_FINITE)
         theirs, after = (
-            dithered(ours.float().add_(shift), seed).bfloat16(),
+            dithered(ours.float().add_(shift), seed, margin=(margin := seed % 4 << 13)).bfloat16(),
             plain(case.part[1]).tobytes(),
         )
-        case.passes.add(plain(ours), shift.numpy(), seed)
+        case.passes.add(plain(ours), shift.numpy(), seed, margin)
         assert_same(ours, theirs)
         assert plain(case.part[1]).tobytes() == after
 

@@ -34,7 +34,7 @@ class Cut(NamedTuple):
         """For each part, the `old` parts that hold its values. None do if any value is new."""
         theirs = old.edges
         for start, stop in itertools.pairwise(self.edges):
-            found = list(_moved(start, stop, self.sizes, old.sizes))
+            found = list(moved(start, stop, self.sizes, old.sizes))
             yield {
                 part
                 for low, high in (found if sum(b - a for a, b in found) == stop - start else ())
@@ -57,12 +57,12 @@ def reached(cuts: Sequence[str], mask: int, sizes: Sizes) -> list[Range]:
     for cut in map(from_text, cuts):
         ranges = enumerate(itertools.pairwise(cut.edges))
         for start, stop in _joined([each for part, each in ranges if mask >> part & 1]):
-            found += _moved(start, stop, cut.sizes, sizes)
+            found += moved(start, stop, cut.sizes, sizes)
         mask >>= cut.parts
     return _joined(found)
 
 
-def _moved(start: int, stop: int, source: Sizes, target: Sizes) -> Iterator[Range]:
+def moved(start: int, stop: int, source: Sizes, target: Sizes) -> Iterator[Range]:
     """Where those values of `source` lie in `target`, if they do."""
     places = dict(zip(target, itertools.accumulate(target.values(), initial=0), strict=False))
     for name, size in source.items():

@@ -56,14 +56,16 @@ class Passes(NamedTuple):
     variant: str = VARIANTS[0]
     threads: int | None = None
 
-    def offer(self, part: Values, live: Values, rows: Rows, bits: int) -> tuple[bytes, float]:
+    def offer(
+        self, part: Values, live: Values, rows: Rows, bits: int, flipped: bool = False
+    ) -> tuple[bytes, float]:
         """Quantizes how far `live` has moved, into `rows`.
 
         Gives the hashes of the blocks that hold the weights, and the norm of the rows' scales. That
         is infinite if the offer could spoil the group's weights.
         """
         return _native.sync_offer(
-            *self._for(part), part.data, part.itemsize, live.data, rows.data, bits
+            *self._for(part), part.data, part.itemsize, live.data, rows.data, bits, flipped
         )
 
     def step(self, part: Values, step: Step, own: Own | None = None) -> tuple[bytes, bytes]:
@@ -74,8 +76,10 @@ class Passes(NamedTuple):
             return _native.sync_step(*head, *settings)
         return _native.sync_step(*head, *settings, own.rows.data, _edges(own.still), own.shift.data)
 
-    def add(self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int) -> None:
-        _native.sync_add(*self._for(shift), live.data, shift.data, turn)
+    def add(
+        self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int, margin: int = 0
+    ) -> None:
+        _native.sync_add(*self._for(shift), live.data, shift.data, turn, margin)
 
     def _for(self, values: Values) -> tuple[str, int]:
         return self.variant, self.threads or blocks.thread_count(values.nbytes)

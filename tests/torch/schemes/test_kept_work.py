@@ -122,3 +122,17 @@ def test_work_counts_for_no_more_because_another_worker_has_missed_the_sync():
     notes = {0: header(weight=1.0), 1: header(owed=2.0)}
     synced.apply(Update(1, ("a",), 1.0, total, (), (0,), 2, ("b",), (1,), notes=notes))
     assert synced.weights(0).tolist() == pytest.approx([5] * 64)
+
+
+def test_kept_work_outlasts_a_round_that_begins_twice(configs, monkeypatch):
+    """It does so if a further round ends just before the trainer takes the group's weights."""
+    model, optimizer = tally(1)
+    with (replica := MAKERS["diloco"](model, optimizer)).found(configs[0]) as worker:
+        model[0].sum().backward()
+        worker.commit()
+        thread = replica._sync_thread
+        replica._missed = [each.detach().clone() for each in replica._vector.params]
+        monkeypatch.setattr(thread, "begin", iter([False, True]).__next__)
+        with torch.no_grad():
+            replica._next_round(thread)
+            assert thread.pending and replica._offer().offered.size == 16

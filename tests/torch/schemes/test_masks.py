@@ -24,3 +24,10 @@ def test_a_mask_is_refused_unless_its_neighbors_can_train(configs, scheme, mask,
             model(torch.ones(16)).log_softmax(0)[0].neg().backward()
             assert worker.commit().used
     assert model.bias[:8].abs().max() < 1
+
+
+def test_large_weights_among_their_like_are_no_mask(configs):
+    model = torch.nn.ParameterList([torch.linspace(30, 8000, 64), torch.randn(192)])
+    with MAKERS["1 part"](model, torch.optim.AdamW(model.parameters())).found(configs[0]) as worker:
+        sum(map(torch.sum, model)).backward()
+        assert worker.commit().used

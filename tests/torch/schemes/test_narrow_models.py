@@ -48,3 +48,18 @@ def test_untrained_weights_do_not_drift_beside_one_that_moves_by_a_level(configs
             worker.commit()
     drift = (replica.synced()["0"].float() - 0.75).fill_diagonal_(0).abs().mean() / level
     assert drift < 0.3 * 100 / (2**bits - 1)
+
+
+@pytest.mark.parametrize("bits", [2, 4])
+def test_weights_come_to_rest_once_they_get_no_gradient(configs, bits):
+    torch.manual_seed(0)
+    model = torch.nn.ParameterList([torch.randn(64, 64).div(50).bfloat16()])
+    optimizer = torch.optim.SGD(model.parameters(), 3e-4)
+    replica, seen = StreamingDiLoCo(model, optimizer, inner_steps=1, bits=bits), []
+    with replica.found(configs[0]) as worker:
+        while worker.step < 100:
+            rows = model[0][: 64 if worker.step < 3 else 1]
+            (rows * torch.randn_like(rows)).sum().backward()
+            worker.commit()
+            seen.append(replica.synced()["0"][1:].float())
+    assert (seen[-1] - seen[40]).norm() < 1e-3 * seen[40].norm()

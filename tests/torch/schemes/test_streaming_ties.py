@@ -1,5 +1,7 @@
 """Under streaming, weights that share their memory get each sync once."""
 
+from pathlib import Path
+
 import pytest
 import torch
 from torch import nn
@@ -67,3 +69,19 @@ def test_any_other_overlap_is_refused_and_columns_of_one_matrix_are_not():
     for view in (whole.t(), whole[2:4], whole.view(-1)):
         with pytest.raises(swarmfill.UnsupportedValue, match=r"shares memory with 'model\.0'"):
             streaming(nn.ParameterList([whole, view]))
+
+
+@pytest.mark.parametrize("first", ["trained", "frozen"])
+def test_a_checkpoint_of_22d16f27_restores_into_the_tied_model(configs, first):
+    path = Path(__file__).parents[2] / f"stored/outer/tied-{first}-22d16f27.safetensors"
+    model, untied = tied("data"), tied("data")
+    untied[2].weight.data = untied[2].weight.data.clone()
+    for each in model, untied:
+        each[0].weight.requires_grad_(first == "trained")
+    swarmfill.restore((apart := streaming(untied)).state, path)
+    step, stored = swarmfill.restore((replica := streaming(model)).state, path), apart.synced()
+    assert torch.equal(model[2].weight, stored["0.weight" if first == "trained" else "2.weight"])
+    assert torch.equal(model[1].weight, stored["1.weight"])
+    with replica.found(configs[0], step=step) as worker:
+        assert worker.step == 8
+        train(model, worker)

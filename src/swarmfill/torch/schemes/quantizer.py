@@ -31,14 +31,14 @@ class Quantizer:
         self._shifts = range(0, 8, self.bits)
         self.row_bytes = row_bytes(self.bits)
 
-    def encode(self, values: torch.Tensor) -> torch.Tensor:
+    def encode(self, values: torch.Tensor, flipped: bool = False) -> torch.Tensor:
         """Rows of bytes for flat float32 values. A scale is as finite as its whole block."""
         if short := -len(values) % BLOCK_VALUES:
             values = torch.nn.functional.pad(values, (0, short))
         blocks = values.view(-1, BLOCK_VALUES)
         rows = blocks.new_empty((len(blocks), self.row_bytes), dtype=torch.uint8)
         scale = scales(rows).copy_(blocks.abs().amax(1, keepdim=True).mul_(2 / self._top)).float()
-        inverted = _ties_go_down(blocks) & scale.isfinite()
+        inverted = (_ties_go_down(blocks) ^ flipped) & scale.isfinite()
         divisor = torch.where(inverted, -scale, scale)
         levels = torch.div(blocks, divisor).nan_to_num_().add_((self._top + 1) / 2)
         codes = levels.clamp_(0, self._top).to(torch.uint8)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import bisect
 import contextlib
 import itertools
+import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
@@ -15,6 +16,10 @@ from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
 from swarmfill.torch.schemes.dither import MORE_BITS, dithered
 from swarmfill.torch.state.sharding import first_value, local, speaks_for
+
+_MARGINS = {4: 1 << 13, 2: 3 << 13}
+"""By an offer's bits, a little over its rounding error in a block that has moved by one level. If
+that error were dithered, it would make further such moves, and the block would never rest."""
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
 """For a parameter, this rank's rows of an optimizer's own copies. They move as it does."""
@@ -50,6 +55,7 @@ class Live:
         parts: int,
         copies: Copies = lambda _: (),
         rank: int = 0,
+        bits: int = 4,
     ) -> None:
         self._params, self._copies = list(params), copies
         self._firsts = list(map(first_value, self._params))
@@ -58,7 +64,7 @@ class Live:
         self._edges = edges(self._starts[-1], parts)
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
-        self._turns = [0] * parts
+        self._dice, self._margin = random.Random(0), _MARGINS[bits]
 
     def dtype_of(self, part: int) -> torch.dtype:
         """The dtype of a copy that holds the part exactly, and that an offer can be made from."""
@@ -122,11 +128,11 @@ class Live:
         return [local(param).data_ptr() for param in self._params]
 
     def add(self, part: int, values: torch.Tensor) -> None:
-        self._turns[part] += 1
+        turn = self._dice.getrandbits(16)  # A dither that follows from the last would be biased.
         for param, rows, own, flat in self._pieces(part):
             for each in (rows, *self._copies(param)):
                 with _flat(each) as weights:
-                    _add(weights[own], values[flat].to(weights.device), self._turns[part])
+                    _add(weights[own], values[flat].to(weights.device), turn, self._margin)
 
     def _places(self, part: int) -> range:
         """The indices of the parameters that overlap the part."""
@@ -144,17 +150,17 @@ class Live:
                 yield self._params[at], rows, own, flat
 
 
-def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int) -> None:
+def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int, margin: int) -> None:
     """Adds in place. An offer's rounding error is often under half a level of 16 bits, and would be
     lost without a dither. On a CPU, PyTorch adds to bfloat16 very slowly, so native code does.
     """
     if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
-        Passes().add(array_of(weights), array_of(shift), turn)
+        Passes().add(array_of(weights), array_of(shift), turn, margin)
         torch.autograd.graph.increment_version(weights)
     elif weights.dtype in MORE_BITS:
         # A GPU's NaN has all bits set, and the dither would carry it over to zero.
         exact = weights.float().add_(shift).nan_to_num_(torch.nan, torch.inf, -torch.inf)
-        weights.copy_(dithered(exact, turn, weights.dtype))
+        weights.copy_(dithered(exact, turn, weights.dtype, margin))
     else:
         weights.add_(shift)
 

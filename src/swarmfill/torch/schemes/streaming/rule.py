@@ -40,17 +40,20 @@ class Rule:
         self.quantizer = Quantizer(bits)
         self.rate, self.momentum = float(rate), float(momentum)
 
-    def offer(self, synced: torch.Tensor, base: torch.Tensor, rows: int = 0) -> torch.Tensor | None:
+    def offer(
+        self, synced: torch.Tensor, base: torch.Tensor, rows: int = 0, flipped: bool = False
+    ) -> torch.Tensor | None:
         """How far `base`, a float32 copy of the live weights, has moved. None if not finite.
 
-        `base` becomes the weights that the offer stands for. It is padded to so many `rows`.
+        `base` becomes the weights that the offer stands for. It is padded to so many `rows`. If it
+        is `flipped`, each block's ties go the other way.
         """
         quantizer = self.quantizer
         shape = max(rows, blocks_in(len(base))), quantizer.row_bytes
         offer = base.new_zeros(shape, dtype=torch.uint8)
         for values, at in _pieces(base):
             start, piece = synced[values].float(), base[values]
-            offer[at] = quantizer.encode(torch.sub(start, piece, out=piece))
+            offer[at] = quantizer.encode(torch.sub(start, piece, out=piece), flipped)
             torch.sub(start, quantizer.decode(offer[at])[: len(piece)], out=piece)
         return offer if bool((scales(offer) < _LARGEST_SCALE).all()) else None
 

@@ -45,7 +45,7 @@ from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.torch.schemes.streaming.offers import Staged, Work
-from swarmfill.torch.schemes.streaming.recut import Recut
+from swarmfill.torch.schemes.streaming.recut import Recut, trained_settings
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.sync_thread import News, StreamingSyncThread
 from swarmfill.torch.schemes.streaming.synced import Synced
@@ -125,12 +125,13 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         values = sum(map(torch.numel, params.values()))
         self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
         cut = params.values(), schedule.parts, self._inner.copies
-        self._live = SpreadLive(team, *cut) if team else Live(*cut)
+        self._live = SpreadLive(team, *cut, bits) if team else Live(*cut, bits=bits)
         place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
         self._synced.outer = dict(self._named)
+        self._synced.flips = any(map(self._live.narrow, range(schedule.parts)))
         if precision is torch.float32:
             self._synced.narrow = list(map(self._live.narrow, range(schedule.parts)))
         rows = padding.laid_out(padding.padding_in(weights.source), params)
@@ -152,10 +153,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             masters=self._synced.tensors,
             settings={"bits": rule.quantizer.bits, **self._named, **settings},
             fixed_settings={
-                **{
-                    f"the trained {name}": f"number {at}, of shape {list(param.shape)}"
-                    for at, (name, param) in enumerate(params.items())
-                },
+                **trained_settings(params),
                 "precision": precision,
             },
             digests=self._inner.references,
@@ -166,7 +164,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         )
         self.division = Division(self.state, {}, probe=False)
         self.division.declare(self._synced.touches, self._synced.names)
-        self._recut = Recut(self._synced)
+        self._recut = Recut(self._synced, params, self._inner.twins)
         self.state.convert = self._recut.convert
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
@@ -227,9 +225,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         with self._landing.entering():
             return super()._enter(how, config, **options)
 
-    def _tell_parts(self, parts: int) -> None:
+    def _tell_parts(self, parts: int, sizes: dict[str, int] | None = None) -> None:
         if self.sampler:
-            sizes = {name: param.numel() for name, param in self._inner.params.items()}
+            sizes = sizes or {name: param.numel() for name, param in self._inner.params.items()}
             resuming.cut_anew(self.sampler.state, Cut(parts, sizes))
 
     def _report(self) -> Report:
@@ -257,7 +255,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         levels = (1 << int(settings["bits"])) - 1, (1 << self._synced.bits) - 1
         self._synced.memory = self._synced.memory.scaled(levels[0] / levels[1])
         self._recut.fill()
-        self._tell_parts(before.parts)  # An earlier release's sampler has not recorded them.
+        # An earlier release's sampler has not recorded them.
+        self._tell_parts(before.parts, self._recut.stored_sizes)
         self._tell_parts(self._schedule.parts)
         self._synced.seals.bind(None)
         self._fell_short = False

@@ -78,6 +78,8 @@ class Synced(OuterState):
         self.narrow: Sequence[Sequence[tuple[slice, torch.dtype]]] = [()] * len(lengths)
         """By part, the ranges that the model holds less precisely. It gets the weights rounded, so
         offers and shifts are measured from the rounded ones."""
+        self.flips = False
+        """The model cannot hold all of an offer's rounding error, so ties go each way in turn."""
         self.trainer: str | None = None
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
@@ -201,26 +203,27 @@ class Synced(OuterState):
         weights, padding = self.weights(part), self.padding[part]
         self._add_rounding(part, copy, weights, 1)
         still = stillness.bits_of(torch.equal(copy[r].float(), weights[r].float()) for r in padding)
-        hashes = None
+        # A model of 16 bits can offer the same block in every round. Its errors must then cancel.
+        hashes, flipped = None, self.flips and (sync // len(self.names)).bit_count() % 2 == 1
         if self.arrays:
             shape = self.rows, self.rule.quantizer.row_bytes
             rows: Rows = shortage.patiently(lambda: np.empty(shape, np.uint8))
             rows[blocks_in(len(copy)) :] = 0
             live = memory.array_of(copy)
-            hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
+            hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits, flipped)
         else:
             padding = stillness.still_in_all(padding, [still])
-            rows, size = self._offer_on_device(weights, copy, padding)
+            rows, size = self._offer_on_device(weights, copy, padding, flipped)
         self._offers = {at: each for at, each in self._offers.items() if self.syncs <= at != sync}
         if self.seals.check(self.names[part], hashes, prefix=True):
             self._offers[sync] = Offer(sync, rows, size, still, None if self.arrays else copy)
         return self._offers.get(sync)
 
     def _offer_on_device(
-        self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice]
+        self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice], flipped: bool
     ) -> tuple[Rows, float]:
         """`copy` becomes the weights that the offer stands for."""
-        if (rows := self.rule.offer(weights, copy, self.rows)) is None:
+        if (rows := self.rule.offer(weights, copy, self.rows, flipped)) is None:
             return np.empty(0, np.uint8), math.inf
         for each in still:
             copy[each] = weights[each]
