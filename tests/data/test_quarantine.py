@@ -590,3 +590,12 @@ def test_company_never_gets_an_owed_batch_of_one_sample(seed):
                 assert len(batch) != 1, steps_alone
             group.play()
         assert seen == dict.fromkeys(itertools.product(range(4), range(400)), 1)
+
+
+def test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures():
+    sampler, bad = Sampler(1203, 8), set(range(0, 1203, 93))
+    for _ in range(200):  # The sound batches take 76 steps.
+        failed = [rank for rank in range(2) if bad & {*sampler.batch(rank, 2)}]
+        used = [rank for rank in range(2) if rank not in failed]
+        sampler.advance(update(2, used, failed), applied=bool(used))
+    assert sampler.done and sampler.skipped == 2 * len(bad)

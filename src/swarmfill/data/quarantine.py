@@ -85,7 +85,12 @@ def of_half(record: Record) -> Record:
     """A half shares the deaths of its batch, and must fail `MAX_FAULTS` times itself."""
     doubts = min(record.doubts, MAX_FAILURES - MAX_FAULTS)
     kept = "without", "owed", "missing", "lost", "strikes", "counted", "spared", "raised", "since"
-    return Record(half=True, doubts=doubts, **{name: getattr(record, name) for name in kept})
+    return Record(
+        half=True,
+        doubts=doubts,
+        shown=record.shown,
+        **{name: getattr(record, name) for name in kept},
+    )
 
 
 class Health:
@@ -99,16 +104,20 @@ class Health:
         """For each worker whose last share failed whole, its start. None once another has too."""
         self.trained: bool = saved.get("trained", False)
         """Some batch has been used."""
+        self.successes: int = saved.get("successes", 0)
+        """How many steps have had one."""
+        self._successes_before = self.successes
         self.proven = set[str](saved.get("proven", ()))
         """The members that have had a batch used since they came."""
         self.unfit: list[str] = list(saved.get("unfit", ()))
         """The latest workers that died before they had, and still have not."""
 
     def saved(self) -> dict[str, Any]:
-        return {**vars(self), "proven": sorted(self.proven)}
+        public = {name: value for name, value in vars(self).items() if not name.startswith("_")}
+        return {**public, "proven": sorted(self.proven)}
 
     def note_success(self, name: str) -> None:
-        self.trained = True
+        self.trained, self.successes = True, self._successes_before + 1
         self.failing.pop(name, None)
         if name not in self.proven:
             self.proven.add(name)
@@ -128,10 +137,13 @@ class Health:
         """The batch with this failure, and whether it has now failed enough, on enough workers."""
         record = batch.record
         faults, doubts, excused = record.faults, record.doubts, record.excused
-        healthy = self.trained and not self.looks_broken(name)
+        healthy = self.trained and (record.shown or not self.looks_broken(name))
         if note.samples or (note.faulty and healthy):
             doubts += len(faults) == MAX_FAULTS  # The oldest still counts.
+            first = record.successes if faults else self._successes_before
             faults = (*faults, name)[-MAX_FAULTS:]
+            shown = len(set(faults)) > 1 and self.successes > first + 1
+            batch = batch.noting(successes=first, shown=record.shown or shown)
         else:
             excused = 0 if healthy else (excused + 1) % _LENIENCE
             doubts += not excused

@@ -62,8 +62,8 @@ class Settlement:
             return used
         if used:
             pool.health.note_success(name)
-        elif failed:
-            pool.health.note_no_success(name, failed[0][0].start)
+        elif starts := [piece.start for piece, _ in failed if not piece.record.shown]:
+            pool.health.note_no_success(name, starts[0])
         for piece, note in failed:
             batch, convicted = pool.health.count_failure(piece, name, note, self._update.size)
             if convicted:

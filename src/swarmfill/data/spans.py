@@ -38,6 +38,11 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its failures on broken workers since the last one that counted."""
     workers: tuple[str, ...] = ()
     """The first two workers on which it failed in any way."""
+    successes: int = 0
+    """The group's count of steps with a success, at its first fault."""
+    shown: bool = False
+    """It, or the batch that it was cut from, has had faults on two workers with successes in
+    between. No one spell of failures explains that."""
     due: int = 0
     """It is not handed out before this step."""
     aside: bool = False

@@ -83,6 +83,8 @@ class Standing(NamedTuple):
     """If it is held, it has since made another outsized offer, from batches with no mark."""
     deferred: bool = False
     """Its last offer was large for its few steps. It keeps its work, and sends only sizes."""
+    accompanied: bool = False
+    """It has made an offer beside other trainers."""
 
     @property
     def faulty(self) -> bool:
@@ -251,7 +253,10 @@ def judge(
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
         usual, strict, largest = for_doubted if before.in_doubt else for_others
         before = before._replace(crowd=crowd if before.in_doubt else len(voters), deferred=False)
+        before = before._replace(accompanied=before.accompanied or len(voters) > 1)
         trusted = memory.trusts(name)
+        survives = dealt and trusted and before.accompanied and len(voters) == 1
+        lately = _usual(memory, {name: Claim()})(steps, 0) if survives else math.inf
         by_steps = bool(steps) and not trusted
         # An offer that no further step can follow is judged now, by the root of its steps.
         power = 0.5 if by_steps and claim.last else 0.0
@@ -259,6 +264,11 @@ def judge(
         hasty = by_steps and not claim.last and size > FACTOR * usual(steps, 1.0)
         in_line = not (outsized or hasty) and (trusted or size <= FACTOR * strict(steps))
         may_vouch = not before.faulty and (before.tested or not has_tested)
+        if size > max(FACTOR * lately, claim.vouched):
+            # It is its own median. It stays trusted, and so trains on those batches again itself.
+            held[name], named[name], standings[name] = size, size / lately, before
+            spoilers.add(name)
+            continue
         if not in_line and size <= claim.vouched and may_vouch:
             vouched.add(name)
             standings[name] = before._replace(held=False)
@@ -284,7 +294,10 @@ def judge(
             standings[name] = before._replace(streak=0)
         elif size and steps:
             streak = min(before.streak + 1, parts)
-            standings[name] = Standing(streak, False, before.proven or streak == parts, claim.life)
+            proven = before.proven or streak == parts
+            standings[name] = Standing(
+                streak, False, proven, claim.life, accompanied=before.accompanied
+            )
             sound += [Offered(size, steps)] * in_line
         else:
             standings[name] = before._replace(held=before.held and not size)

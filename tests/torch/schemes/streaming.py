@@ -121,3 +121,8 @@ class Rotary(Net):
 
     def forward(self, tokens):
         return super().forward(tokens) * self.inv_freq
+
+
+def shares_of(sync):
+    """Among how many workers of equal weight a sync has divided its sum."""
+    return len(sync.counted) * (1 + sync.owed / sync.weight) if sync.counted else 0

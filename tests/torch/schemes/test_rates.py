@@ -13,6 +13,7 @@ from swarmfill.torch import StreamingDiLoCo
 from tests.torch import nodes
 from tests.torch.schemes.dilocos import MAKERS, each_scheme
 from tests.torch.schemes.lockstep import keep_in_lockstep
+from tests.torch.schemes.streaming import wait_for
 from tests.torch.support import replicated, together
 
 
@@ -388,3 +389,35 @@ def test_optimizers_of_one_name_may_need_very_different_rates(configs, either_ti
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
     move = moves_of_the_first(configs, scheme, makers, factor=0.01)
     assert 1e-4 < move < 2e-3
+
+
+@each_scheme
+@pytest.mark.parametrize("cause", ["a fault", "a rare sample", "a new rate"])
+def test_a_worker_that_is_left_alone_confirms_its_own_outsized_offer(
+    configs, lockstep, unhurried, scheme, cause
+):
+    models, options = [nn.Linear(64, 160, bias=False) for _ in "ab"], {"shuffle": False}
+    options |= {"inner_steps": 4} if scheme == "diloco" else {}
+    nn.init.zeros_(models[0].weight)
+    replicas = [
+        MAKERS[scheme](m, sgd(1)(m.parameters()), sampler=swarmfill.Sampler(160, **options))
+        for m in models
+    ]
+    large = set(range(130, 160)) if cause == "a new rate" else {130}
+
+    def loop(index, worker):
+        for sample in map(int, worker.batches(range(160))):
+            if index and (worker.step >= 16 or sample >= 100):
+                return
+            if sample >= 100:
+                wait_for(lambda: not replicas[1]._sync_thread)
+            models[index].weight.grad = torch.zeros(160, 64)
+            models[index].weight.grad[sample] = 1000 if sample in large else 1
+            if cause == "a fault":
+                large.discard(sample)
+            worker.commit()
+
+    together(configs, replicas, loop)
+    moved = -groups_weight(replicas[0])[125:, 0] * (2 if scheme == "diloco" else 1)
+    due = [1000 if sample in large else 1 for sample in range(125, 160)]
+    assert moved.tolist() == pytest.approx(due, rel=0.05)

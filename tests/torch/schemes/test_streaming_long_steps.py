@@ -12,7 +12,7 @@ from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.offers import Offers
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.lockstep import keep_in_lockstep
-from tests.torch.schemes.streaming import PATIENCE_S, wait_for
+from tests.torch.schemes.streaming import PATIENCE_S, shares_of, wait_for
 from tests.torch.support import replicated, together
 
 PARTS, LENGTH = 16, 150
@@ -43,7 +43,7 @@ class Trainer:
             outcome = apply(*arguments)
             for sync in outcome.syncs:
                 part = sync.number % PARTS
-                self.counts[part] += (before[part] - synced.weights(part)[::64]) * len(sync.counted)
+                self.counts[part] += (before[part] - synced.weights(part)[::64]) * shares_of(sync)
             self.steps += [len(outcome.syncs)] if outcome.syncs else []
             return outcome
 

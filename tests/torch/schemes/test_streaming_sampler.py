@@ -20,7 +20,7 @@ from swarmfill.torch.schemes.local.stopwatch import Stopwatch
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.synced import Synced
 from tests.torch.data.samples import LENGTH, Samples
-from tests.torch.schemes.streaming import PATIENCE_S, wait_for
+from tests.torch.schemes.streaming import PATIENCE_S, shares_of, wait_for
 from tests.torch.support import replicated, together
 
 
@@ -45,7 +45,11 @@ class Trainer:
             before = self.replica._copy_synced(True)["0"]
             outcome = apply(*arguments)
             after = self.replica._copy_synced(True)["0"]
-            self.total += ((after - before) * len(outcome.contributors)).round()
+            for sync in outcome.syncs:
+                own = slice(*self.replica._live.ranges[synced.part(sync.number)])
+                self.total.view(-1)[own] += (
+                    (after - before).view(-1)[own] * shares_of(sync)
+                ).round()
             return outcome
 
         synced.apply = adding_up
