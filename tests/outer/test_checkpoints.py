@@ -27,7 +27,7 @@ def ties_go_up(monkeypatch):
     """Offers are rounded as at 3bb0b7c. How a worker rounds its own is no part of the format."""
     offer = Passes.offer
 
-    def as_then(self, part, live, rows, width):
+    def as_then(self, part, live, rows, width, _flipped):
         hashes_and_norm = offer(self, part, live, rows, width)
         synced = torch.from_numpy(part[0])
         synced = synced.view(torch.bfloat16) if synced.itemsize == 2 else synced
