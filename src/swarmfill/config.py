@@ -12,6 +12,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import ConfigError
 from swarmfill.net import address as addresses
 
@@ -144,8 +145,10 @@ class Config:
 
 def _from_file(path: Path) -> dict[str, Any]:
     try:
-        table = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        table = msgspec.toml.decode(shortage.patiently(lambda: path.read_text("utf-8-sig")))
     except OSError as error:
+        if shortage.is_shortage(error):
+            raise
         raise ConfigError(f"Cannot read the settings in {path}: {error.strerror}.") from None
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ConfigError(f"{path} is not TOML in UTF-8: {error}.") from None
@@ -186,7 +189,7 @@ def _convert(name: str, value: object, label: str, strict: bool = True) -> Any:
     try:
         plain = os.fspath(value) if isinstance(value, os.PathLike) else value
         return msgspec.convert(plain, kind, strict=strict)
-    except msgspec.ValidationError:
+    except (msgspec.ValidationError, UnicodeError):
         raise ConfigError(f"{label} must be {wanted}, not {value!r:.100}.") from None
 
 

@@ -37,7 +37,7 @@ _IN_VAIN = "The shortage did not pass while this worker waited."
 _THREAD_BYTES = 12 << 20
 """The usual stack of 8 MiB, and room for the thread's first allocations."""
 _ROOMY_DESCRIPTORS, _ROOMY_BYTES = 24, 64 << 20
-"""Enough to save a checkpoint beside its earlier files."""
+"""Enough to save a checkpoint beside its earlier files, or to start a sidecar and a pull."""
 
 
 class _Waiter(threading.local):
@@ -108,6 +108,11 @@ def again_with_room(
         return passes(error) or (cause is not None and cause is not handled and passes(cause))
 
     return patiently(attempt, is_passing)
+
+
+def await_descriptors() -> None:
+    """Waits until some are free, ahead of work that opens many and cannot be tried again."""
+    patiently(_require_descriptors)
 
 
 def give_up_when(is_pointless: Callable[[], bool]) -> None:
@@ -213,6 +218,10 @@ def _run_once(untaken: list[tuple[Future[T], Callable[[], T]]]) -> None:
 
 def _require_room() -> None:
     require_addresses(_ROOMY_BYTES)
+    _require_descriptors()
+
+
+def _require_descriptors() -> None:
     with contextlib.ExitStack() as opened:
         for _ in range(_ROOMY_DESCRIPTORS):
             opened.callback(os.close, os.open(os.devnull, os.O_RDONLY))

@@ -1,4 +1,6 @@
+import contextlib
 import os
+import random
 import re
 from dataclasses import fields
 from pathlib import Path
@@ -152,3 +154,14 @@ def test_variables_from_a_file_with_windows_line_ends_read_like_clean_ones(monke
         monkeypatch.setenv(f"SWARMFILL_{name}", f"{value}\r")
     clean = Config(credentials="keys", region="eu", stable=True, listen="a:1")
     assert Config.load(credentials="keys") == clean
+
+
+@pytest.mark.parametrize("name", [*NAMES, "config"])
+def test_any_bytes_in_a_variable_load_or_are_refused(monkeypatch, name):
+    draw = random.Random(name)
+    monkeypatch.setenv("SWARMFILL_CREDENTIALS", "keys")
+    for _ in range(100):
+        value = bytes(draw.choices(b"\xff\xc3\xa9\xc2\xb2 ,:.[]~-01a", k=draw.randint(1, 6)))
+        monkeypatch.setenv(f"SWARMFILL_{name.upper()}", os.fsdecode(value))
+        with contextlib.suppress(ConfigError):
+            assert isinstance(Config.load(), Config)

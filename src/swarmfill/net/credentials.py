@@ -99,7 +99,7 @@ class Credentials:
     def read(cls, folder: Path | str) -> Credentials:
         """Enough to start dialling. The files are parsed and judged when they are first needed."""
         with _reading(folder):
-            return cls(Path(folder).expanduser().absolute())
+            return shortage.patiently(lambda: cls(Path(folder).expanduser().absolute()))
 
     def renew(self) -> None:
         """Shows a certificate that has been installed since, on the connections made from now on.
@@ -227,6 +227,8 @@ def _reading(folder: Path | str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        if shortage.is_shortage(error):  # Supervisors do not restart after a `CredentialsError`.
+            raise
         raise CredentialsError(f"Cannot read the credentials in {folder}: {error}.") from None
 
 

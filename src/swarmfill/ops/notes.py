@@ -17,6 +17,7 @@ from urllib.parse import quote
 import msgspec
 from msgspec.structs import replace
 
+from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.descent import Descent, OfRun, Origin, are_related, line_of, succeeds
 from swarmfill.errors import ConfigError
@@ -233,10 +234,12 @@ def withdraw(folder: Path) -> None:
 
 def _read(path: Path) -> Note | None:
     try:
-        note = msgspec.json.decode(path.read_bytes(), type=Note)
+        note = msgspec.json.decode(shortage.patiently(path.read_bytes), type=Note)
     except FileNotFoundError:
         return None
     except OSError as error:
+        if shortage.is_shortage(error):
+            raise
         raise ConfigError(
             f"Cannot read {path}: {error.strerror}. It holds this worker's vote, so mend that, "
             "and do not delete it."
