@@ -41,12 +41,7 @@ def test_a_transfer_that_outlasts_20_steps_commits(played, request, margin):
 
 
 def test_links_that_cannot_keep_up_are_refused_with_the_numbers(played):
-    try:
-        result = played("links-too-slow")
-    except AssertionError as error:
-        if str(error).startswith("never settled") and "are too slow" in str(error):
-            pytest.xfail("journal/bugs/slow-links-are-refused-late.md")
-        raise
+    result = played("links-too-slow")
     join = result.joins["j0"]
     assert join.outcome == "refused"
     assert len(re.findall(r"\d[\d.,]*", join.reason)) >= 2

@@ -181,3 +181,16 @@ def test_a_cut_is_no_slow_link_also_on_a_host_that_has_lagged(cut_s):
     pair._carry = carry
     pair.run(10, pair.behind)
     assert pair.behind() == []
+
+
+def test_a_learner_whose_sources_heartbeats_are_queued_turns_to_the_other_members():
+    """Each heartbeat names the step that has just come, so the learner never seems to lag."""
+    pair = Pair(160_000, 10e6)
+    pair.run(60, lambda: pair.founder.view.step)
+    pair.learner.command(events.Follow(pair.founder.view.run, 1, ("w0",), 1 << 30), pair.now)
+    pair.run(3, pair.behind)
+    follower = pair.learner._follower
+    assert not follower.suppliers
+    pair.bytes_per_s = 20_000
+    pair.run(3, pair.behind)
+    assert follower.suppliers

@@ -217,6 +217,13 @@ class Follower:
         source = peers.table.get(self.source) if self.source else None
         return source is not None and not source.heartbeat_at and peers.hears(source)
 
+    def _is_source_clogged(self) -> bool:
+        """Its heartbeats wait behind the updates that it pushes, and so can show no lag."""
+        peers, now = self._context.peers, self._context.clock.now
+        if not (source := peers.table.get(self.source or "")) or not peers.is_sending(source):
+            return False
+        return now - max(source.echo, self._began) > _STRUGGLING_S + 2 * source.least_rtt_s
+
     def _may_be_arriving(self, view: View) -> bool:
         """A member is sending a payload, and a heartbeat behind that may say that it is ahead."""
         context = self._context
@@ -287,7 +294,7 @@ class Follower:
     def _fetch(self, view: View) -> None:
         context, now = self._context, self._context.clock.now
         rtt_s = context.peers.at(self.source).rtt_s if self.source else 0.0
-        if self.pace.behind_s > _LATE_S + 2 * rtt_s:
+        if self.pace.behind_s > _LATE_S + 2 * rtt_s or self._is_source_clogged():
             self._fetching_until = now + _FETCHING_S
         if self.pace.behind_s > _STRUGGLING_S:
             self._width = 2 * _SUPPLIERS

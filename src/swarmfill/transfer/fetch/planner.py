@@ -58,6 +58,9 @@ class Planner:
         """The shards of a part group for which all the donors together have no room."""
         self.lost = ""
         """Why a part group that is bound to its step can no longer be had."""
+        self.patience_s = 0.0
+        """For how long those who hold a bound step must seem too slow before it counts as lost."""
+        self._slow_since, self._seems_slow = math.inf, False
         self._bound = self._kept = False
         self._stripes: dict[str, Sequence[int]] = {}
         self._free = sorted((self._shape.part_group_bytes[each], each) for each in ledger.free)
@@ -93,6 +96,8 @@ class Planner:
     def read(self, now: float, offers: Mapping[str, Offer], held: bool = False) -> list[int]:
         """Takes in what has happened. Returns the shards that have landed."""
         self._now, ledger, donors = now, self._ledger, self.donors
+        self._slow_since = self._slow_since if self._seems_slow else math.inf
+        self._seems_slow = False
         landed, spoiled = ledger.collect()
         self._forget(landed, self._kept)
         stale = filter(ledger.is_stale, ledger.drafts.values())
@@ -400,7 +405,10 @@ class Planner:
         sent: float = size - sum(left[n] for n in shards)
         for each in self.donors.values():
             sent += min(sum(left[n] for n in each.queue if n in shards), each.flow.window_bytes)
-        if self._pays(end_s, again_s, sent):
+        if not self._pays(end_s, again_s, sent):
+            return
+        self._slow_since, self._seems_slow = min(self._slow_since, self._now), True
+        if self._now - self._slow_since >= self.patience_s:
             self._start_again(draft, f"those who hold step {draft.step} are too slow")
 
     def _pays(self, end_s: float, instead_s: float, twice_bytes: float) -> bool:

@@ -39,6 +39,8 @@ _HICCUPS = 2
 """After a trial that was passed, this many slow ones in a row may be a short outage."""
 _TRICKLE_S = 120.0
 _OFFER_S, _STUCK_S = 0.05, 0.2
+_STANDSTILL_S = 5.0
+"""A pull that has received nothing for so long risks little by trying other donors."""
 ABSENCE_S = 20.0
 """A pull whose caller is busy or hung for so long gives its donors' room to the others who want it.
 The time doubles whenever that happens, so that slow work is done in the end."""
@@ -56,6 +58,8 @@ class Whole(Join):
         self._choice: Choice | None = None
         self._vote: Vote | None = None
         self._failures = self._misses = 0
+        self._attached_at, self._lost_s = now, 0.0
+        """When this attempt began to write, and the time lost in earlier ones or held back."""
         self._layouts: set[bytes] = set()
         """The layouts that this pull has tried."""
         self._described: dict[Member, bytes] = {}
@@ -165,7 +169,7 @@ class Whole(Join):
         while not self._is_sure(choice, planner, vote):
             yield from self._wait()
         yield from self._pin(outline.run, outline.step, shape.nbytes)
-        self._own = None
+        self._own, self._attached_at = None, self.now
         yield from self._attach()
         if not compares and not (yield from self._matches(outline, vote)):
             outline = yield from self._mend(outline, planner, vote)
@@ -208,7 +212,9 @@ class Whole(Join):
         while not self._ledger.landed:
             yield from self._offer()
             yield from self._wait()
+            reported_at = self.now
             yield from self._report(False)
+            self._lost_s += self.now - reported_at
         self._ours = yield from outside(lambda: self._target.roots(outline, (COMMON, WHOLE)))
         while not vote.root:
             yield from self._wait()
@@ -241,7 +247,9 @@ class Whole(Join):
     def _give_up(self, choice: Choice, restart: Restart) -> Task[None]:
         log.info("Gave up step %d: %s", choice.step, restart)
         cover, vote, planner = self._cover, self._vote, self._planner
-        self.account.retries += self._sink is not None
+        if self._sink is not None:
+            self.account.retries += 1
+            self._lost_s += self.now - self._attached_at
         failed = bool(self._ledger.given or (vote and vote.split))
         self._failures, self._misses = self._failures + failed, self._misses + (not failed)
         if self._failures > MAX_RETRIES or self._misses > _MAX_MISSES:
@@ -328,6 +336,8 @@ class Whole(Join):
         positions = (each.position for each in self.roster.donors if each.position)
         if saved := [run for each in positions for run in each.saved or ()]:
             planner.prefer(sorted(shards_of(set(saved))))  # Their donors can then free the copies.
+        # On slow links some donor always seems to be stalling, and a new attempt fares no better.
+        planner.patience_s = self._lost_s if self.now - self._moved_at < _STANDSTILL_S else 0.0
         super()._fetch(planner)
         if self._choice and self._choice.stay:
             self._renew_stay(self._choice.step)

@@ -53,6 +53,8 @@ class Launcher:
 
     def __init__(self, config: Config) -> None:
         self._behind: events.Behind | None = None
+        self._unread_verdict: events.Behind | None = None
+        """That it cannot keep up. This stays true if a pull begins again at another step."""
         self._uncrowded = threading.Event()
         self._news = Inbox[tuple[int, object]]()
         self._addresses = Inbox[tuple[str, ...]]()
@@ -73,6 +75,7 @@ class Launcher:
         self._sending, self._steering = threading.Lock(), threading.Lock()
         if leaving := _leaving.pop(addresses.parse(config.listen)[1], None):
             leaving.join()
+        shortage.await_descriptors()
         forks.open_standard_streams()
         listening = reserve(config.listen)
         with forks.gate:
@@ -127,7 +130,7 @@ class Launcher:
         with self._sending, self._guard("write to"), contextlib.suppress(ConnectionError):
             if isinstance(message, events.Follow):
                 with self._steering:
-                    self._follows, self._behind = self._follows + 1, None
+                    self._follows, self._behind = self._follows + 1, self._unread_verdict
                     self._unapplied, self._cap_bytes = deque(), message.backlog_bytes
                     self._uncrowded.set()
             elif isinstance(message, events.Applied):
@@ -174,6 +177,8 @@ class Launcher:
                 if self._failures:
                     self._news.put((follows, news))  # So that the next call does not wait either.
                     raise self._failures[0]
+                if news is self._unread_verdict:
+                    self._unread_verdict = None
                 if follows == self._follows or isinstance(news, effects.Promoted):
                     found.append(news)
         return found
@@ -185,7 +190,9 @@ class Launcher:
         """
         if wait:
             self._uncrowded.wait(_HOLD_S)
-        return self._behind
+        with self._steering:
+            self._unread_verdict = None
+            return self._behind
 
     def members(self, learners: bool = False) -> tuple[str, ...]:
         """The other members' addresses as far as the sidecar knows them, and then the learners'."""
@@ -338,7 +345,7 @@ class Launcher:
             if follows != self._follows:
                 return
             if isinstance(news, events.Behind):
-                self._behind = news
+                self._behind, self._unread_verdict = news, news if news.hopeless else None
             if isinstance(news, events.Crowded) and news.active and not self._failures:
                 self._uncrowded.clear()
             else:
