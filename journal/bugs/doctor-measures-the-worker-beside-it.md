@@ -8,6 +8,6 @@ Subject: Views. Rank 2. Fixed.
 
 **Cause.** Since it measures the members that a join would find, it also found that one.
 
-**Fix.** It leaves out a discovered member on its own host, unless a listed neighbor is there too. A member that is given under two addresses is measured once.
+**Fix.** It leaves out the members on its own host, unless no other can serve. A member that is given under two addresses is measured once.
 
-**Test.** `tests/cli/test_views.py::test_doctor_leaves_out_a_member_that_it_finds_on_its_own_host`
+**Test.** `tests/cli/test_views.py::test_doctor_leaves_out_a_member_on_its_own_host`

@@ -8,6 +8,6 @@ Subject: Operators. Rank 3. Fixed.
 
 **Cause.** Each checked the room for one copy.
 
-**Fix.** Each counts the members that share its `handover_folder`. Separate folders on one volume are still checked apart.
+**Fix.** Each counts the members that share its `handover_folder`. Separate folders on one volume are [still checked apart](unlike-folders-share-a-volume.md).
 
 **Test.** `tests/ops/test_notes.py::test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts`

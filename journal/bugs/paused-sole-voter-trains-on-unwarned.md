@@ -12,6 +12,7 @@ always has one.
 it is at most two steps ahead. After a pause it decides nothing until a member has answered or a
 second has passed, so that the call comes first. A run that is further ahead, or has other live
 members, still goes on, since moving it would lose confirmed steps. It logs an error that says so.
+That is the [proven limit](two-operators-start-two-runs.md) of a recovery beside live workers.
 
 **Cost.** A sole voter whose partners died during its pause takes up to a second longer to go on.
 

@@ -35,14 +35,17 @@ def test_doctor_measures_every_member_that_a_join_would_pull_from(site):
     assert sorted(each["name"] for each in said["neighbors"]) == [*"abc"]
 
 
-def test_doctor_leaves_out_a_member_that_it_finds_on_its_own_host(run, monkeypatch):
+@pytest.mark.parametrize("listed", [1, 2])
+def test_doctor_leaves_out_a_member_on_its_own_host(run, monkeypatch, listed):
     monkeypatch.setattr(Link, "is_local", property(lambda link: link.peer.name == "b"))
     ours, theirs = ({"w": np.ones(100_000)} for _ in "ab")
     with (
         swarmfill.found(ours, id, run.config("a")) as a,
-        swarmfill.join(theirs, id, run.config("b", a)),
+        swarmfill.join(theirs, id, run.config("b", a)) as b,
     ):
-        measured = measure(Credentials.load(run.keys["operator"]), [a.address], 5, 1 << 20, 0)
+        measured = measure(
+            Credentials.load(run.keys["operator"]), [a.address, b.address][:listed], 5, 1 << 20, 0
+        )
     assert [each.name for each in measured.neighbors] == ["a"]
 
 

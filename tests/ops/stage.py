@@ -175,6 +175,10 @@ def install(patch, loop, machines, dice):
         await delay()
         return work()
 
+    def alongside(coroutine):
+        task = loop.create_task(coroutine)
+        _machine.get().process.add_done_callback(lambda _: task.cancel())
+
     def credentials(name):
         return SimpleNamespace(
             name=str(name), check=bool, identity=SimpleNamespace(expires_at_s=1e12)
@@ -188,6 +192,7 @@ def install(patch, loop, machines, dice):
     patch.setattr(restarting, "own_port", own_port)
     patch.setattr(starts, "run", wait_for)
     patch.setattr(starts, "in_background", in_background)
+    patch.setattr(starts, "alongside", alongside)
     patch.setattr(starts, "_declared", {})
     patch.setattr(ancestry, "_held", {})
     patch.setattr(Credentials, "load", credentials)

@@ -56,6 +56,13 @@ def test_a_fast_clock_does_not_bring_back_what_the_operator_has_left(pair, was_s
     assert outcome(pair) == 510 if was_seen else "Nothing tells" in outcome(pair)
 
 
+def test_a_later_file_of_the_run_that_was_left_does_not_win_after_a_crash(pair):
+    a, b = pair
+    a.save("r", 6, at_s=1), b.save("r", 208, at_s=9)
+    notes.note_run(a.folder, Origin(run_id("u"), choosing(Origin(FIRST.run, time_ms=1000), 6)))
+    assert "Nothing tells" in str(outcome(pair))
+
+
 def test_a_handovers_copy_is_not_restored_once_a_checkpoint_has_followed_it(pair):
     a, b = pair
     a.save("r", 6), a.hand_over(83), b.hand_over(83)

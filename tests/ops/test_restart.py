@@ -16,9 +16,7 @@ import pytest
 import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.descent import continuing
-from swarmfill.net.credentials import Credentials
-from swarmfill.ops import choosing, looking, notes, restart, wire
-from swarmfill.ops.voting import Voter
+from swarmfill.ops import choosing, looking, notes, restart
 from swarmfill.ops.wire import Empty, Saved
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -148,8 +146,8 @@ def test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_fold
 
     (a, b), outcomes, state = pair, {}, {"w": np.zeros(100)}
     a.save("r", 500), b.save("r", 900)
-    swarmfill.found(state, id, run.config("a"), step=swarmfill.restore(state, a.file)).close()
     addresses = {name: free_address() for name in "ab"}
+    swarmfill.found(state, id, config("a"), step=swarmfill.restore(state, a.file)).close()
     for each in pair:
         threading.Thread(target=wait, args=[each], daemon=True).start()
     (first,) = eventually(lambda: dict(outcomes))
@@ -160,7 +158,8 @@ def test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_fold
 
 def test_going_back_to_a_kept_file_gives_up_the_founders_last_run(run):
     def train_from(file, steps):
-        with swarmfill.found({}, id, run.config("a"), step=swarmfill.restore({}, file)) as worker:
+        config = dataclasses.replace(run.config("a"), handover_folder=file.parent / "kept")
+        with swarmfill.found({}, id, config, step=swarmfill.restore({}, file)) as worker:
             for _ in range(steps):
                 worker.commit(np.ones(1))
             return worker.save(run.file)
@@ -171,51 +170,42 @@ def test_going_back_to_a_kept_file_gives_up_the_founders_last_run(run):
     assert swarmfill.restore({}, run.file) == 2
 
 
-@pytest.mark.parametrize(
-    ("late", "wait_s", "goes_on"),
-    [("silent", 600, False), ("silent", 0, True), ("waiting", 600, True), ("voting", 600, True)],
-)
-def test_a_handovers_founder_waits_for_a_machine_that_may_be_going_back(
-    run, tmp_path, monkeypatch, late, wait_s, goes_on
-):
-    async def look(*_):
-        return [], {"a:1": waiter.answer(), "b:1": other() if late == "waiting" else None}
-
-    async def receive(_):
-        return wire.AskEmpty(ballot=wire.Ballot("b", note, True) if late == "voting" else None), b""
-
-    async def first_round():
-        await waiter._look_at_storage()
-        await waiter._serve(
-            SimpleNamespace(receive=receive, send=id, peer=SimpleNamespace(name="b"))
-        )
-        return await waiter.round()
-
-    monkeypatch.setattr(looking, "look", look)
-    notes.begin(tmp_path, note := notes.Note("copy", "ab", 9, "a", (), 2, wait_s, "mean", True))
-    voter = Voter(tmp_path, note, own := Credentials.load(run.keys["a"]), True)
-    waiter = restart.Waiter(
-        run.config("a", "a:1", "b:1"), own, lambda _: asyncio.sleep(0, ()), True, voter
-    )
-    assert (asyncio.run(first_round()) is restart.ENTER) == goes_on
+def test_another_job_with_the_same_certificate_does_not_give_this_one_up(run, alone):
+    with run.found("a") as worker:
+        early = worker.save(run.file.with_name("early"))
+        worker.commit(np.ones(1))
+        worker.save(run.file)
+    swarmfill.found({}, id, run.config("a"), step=swarmfill.restore({}, early)).close()
+    assert swarmfill.should_restore(dataclasses.replace(alone, handover_folder=None), run.file)
 
 
-def test_a_worker_that_is_told_to_go_back_ends_the_vote_of_one_that_starts_later(run, tmp_path):
+@pytest.mark.parametrize("term", [0, 7])
+def test_a_handovers_founder_yields_to_a_machine_that_is_going_back(run, tmp_path, caplog, term):
     def config(name):
         own = run.config(name, *addresses.values())
-        return dataclasses.replace(own, listen=addresses[name], handover_folder=tmp_path / name)
+        return dataclasses.replace(own, listen=addresses[name], handover_folder=tmp_path / "kept")
+
+    def resume():
+        assert not swarmfill.should_restore(config("b"), run.file)
+        with swarmfill.join({}, id, config("b")) as worker:
+            return worker.step
 
     addresses = {name: free_address() for name in "ab"}
-    for name in "ab":
-        folder = notes.folder_of(config(name), name)
-        notes.begin(folder, notes.Note("copy", "ab", 9, "b", (), 2, 600, "mean", True))
+    (folder := notes.folder_of(config("b"), "b")).mkdir(parents=True)
+    with run.found("b") as worker:
+        worker.save(run.file)
+        worker.commit(np.ones(1))
+        worker.save(folder / "copy")
+        ended = worker._engine.life.run.hex()
+    notes.begin(folder, notes.Note("copy", ended, 1, "b", (), 1, 600, "mean", True, term=term))
     with ThreadPoolExecutor() as threads:
-        founds = threads.submit(swarmfill.should_found, config("a"), closed=True)
-        restores = threads.submit(swarmfill.should_restore, config("b"), run.file)
-        is_told, is_open = founds.result(), notes.read(folder).is_open
-        with swarmfill.found({}, id, config("a")):
-            assert not restores.result()
-    assert is_told and not is_open
+        step = threads.submit(resume)
+        eventually(lambda: "Going on from the handover" in caplog.text)
+        assert swarmfill.should_found(config("a"), closed=True)
+        eventually(lambda: step.done() or "a has been told to found" in caplog.text)
+        with swarmfill.found({}, id, config("a"), step=swarmfill.restore({}, run.file)) as chosen:
+            eventually(lambda: (chosen.poll(), step.done())[1])
+    assert step.result() == 0
 
 
 def test_a_missing_file_and_an_empty_bucket_hold_no_checkpoint(run, alone, bucket):

@@ -156,7 +156,7 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
     distinct = {(x.run, x.step, x.descent, x.time_ms): x for _, x in usable}.values()
     last = [x for x in usable if not any(is_later(each, x.state) for each in distinct)] or usable
     best = max(last, key=lambda each: _worth(each, last), default=None)
-    rivals = [x for x in last if best and x.state.run != best.state.run and not _is_same(x, best)]
+    rivals = [x for x in last if best and _course(x) != _course(best) and not _is_same(x, best)]
     alike = [each for each in usable if best and _is_same(each, best)]
     chosen = max(alike, key=lambda each: each.fitness, default=None)
     # Reading a checkpoint through takes long, so the rest are read only if one has a flaw.
@@ -195,6 +195,11 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
         )
     descent = continuing(best.state, (each.state for each in held))
     return Decision(f"{chosen.by.name} is to restore the run", chosen, descent)
+
+
+def _course(one: Held) -> tuple[bytes, str]:
+    """A state from which a person began a line keeps its run's id."""
+    return one.state.run, line_of(one.state)
 
 
 def _displaces(one: OfRun, other: Saved) -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -24,6 +25,8 @@ from swarmfill.ops.voting import Voter
 log = logging.getLogger(__name__)
 
 _LOOK_S, _SAY_S = 0.2, 30.0
+_YIELD_S = 15.0
+"""A machine that a person has told to found repeats that well within this time, while it lives."""
 
 Listen = Callable[[], contextlib.AbstractContextManager[Listener]]
 
@@ -54,9 +57,11 @@ class Election:
     def __init__(self, voter: Voter, config: Config, listen: Listen | None) -> None:
         self._voter, self._config, self._listen = voter, config, listen
         self._has_votes = asyncio.Event()
+        self._voters: set[str] = set()
+        self._chosen, self._yields_until = "", -math.inf
 
-    async def settle(self, wait_s: float, until_over: bool = False) -> Outcome:
-        """Raises `NoRunFound` after `wait_s`."""
+    async def settle(self, wait_s: float, is_closed: bool = False) -> Outcome:
+        """Raises `NoRunFound` after `wait_s`. In a closed job it returns once the vote is over."""
         voter, clock = self._voter, asyncio.get_running_loop().time
         began = said_at = clock()
         said = ""
@@ -69,11 +74,16 @@ class Election:
                 if members:
                     return Outcome(members)
                 obstacle = voter.weigh(looking.states_in(answers)) or self._rival(answers)
-                if had_won and not obstacle and (note := self._use_up()):
+                if clock() < self._yields_until:
+                    obstacle = f"{self._chosen} has been told to found, and is about to"
+                # A job's machines start together, and a late one may bring a person's choice.
+                is_early = is_closed and clock() - began < min(voter.note.wait_s, wait_s / 2)
+                is_due = had_won and not (is_early and self._lacks_some(answers))
+                if is_due and not obstacle and (note := self._use_up()):
                     return Outcome(won_with=note)
                 if voter.has_won(voter.note, time.time()) and not had_won:
                     continue
-                if until_over and not voter.note.is_open:
+                if is_closed and not voter.note.is_open:
                     return Outcome()
                 reason = obstacle or self._refusal(answers) + self._reason()
                 if obstacle != said or clock() - said_at > _SAY_S:
@@ -84,6 +94,11 @@ class Election:
                 with contextlib.suppress(TimeoutError):
                     self._has_votes.clear()
                     await asyncio.wait_for(self._has_votes.wait(), _LOOK_S)
+
+    def _lacks_some(self, answers: looking.Answers) -> bool:
+        """Those that vote do not listen, so they are known only by name."""
+        heard = {self._voter.name, *self._voters, *(x.name for x in looking.waiters_in(answers))}
+        return not self._voter.note.force and len(heard) < len({*self._config.neighbors})
 
     def _open_port(self, stack: contextlib.ExitStack) -> None:
         """A founder listens for votes. One with no copy may be the founder, and must pass it on."""
@@ -203,6 +218,11 @@ class Election:
             link.send(wire.Refused(f"{self._reason()}."))
             return
         self._voter.take(request, link.peer.name)
+        if request.ballot:
+            self._voters.add(link.peer.name)
+        if request.founds:
+            self._chosen = link.peer.name
+            self._yields_until = asyncio.get_running_loop().time() + _YIELD_S
         link.send(self._voter.candidate)
         if request.backs and self._voter.has_won(self._voter.note, time.time()):
             self._has_votes.set()

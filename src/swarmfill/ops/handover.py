@@ -91,7 +91,7 @@ def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:
 
 async def keep_note(config: Config, name: str, group: GroupService) -> None:
     folder, noted = notes.home_of(config, name), None
-    while True:
+    while folder:
         if (view := group.view) and noted != (now := (view.run, bool(view.handover))):
             noted, run = now, Origin(view.run, view.descent)
             try:

@@ -22,7 +22,7 @@ from swarmfill.config import Config
 from swarmfill.descent import Descent, OfRun, Origin, are_related, line_of, succeeds
 from swarmfill.errors import ConfigError
 from swarmfill.group.events import Reduction
-from swarmfill.net import files
+from swarmfill.net import address, files
 
 _NOTE, _PROVISIONAL, _LOCK, _SAVED = "handover.json", "draining", "lock", "saved-since"
 _ENTERED, _TURN = "entered", "turn"
@@ -144,9 +144,14 @@ def folder_of(config: Config, name: str) -> Path | None:
     return Path(config.handover_folder).absolute() / f"worker-{quote(name, safe='')}"
 
 
-def home_of(config: Config, name: str) -> Path:
-    """Where a worker records its last run. Every worker has a folder of credentials."""
-    return folder_of(config, name) or Path(config.credentials).absolute()
+def home_of(config: Config, name: str) -> Path | None:
+    """Where a worker records its last run. One that may be in a closed job always has a place.
+
+    Another job may use the same certificate, but then on another port or with no neighbors.
+    """
+    port = address.parse(config.listen)[1]
+    beside = Path(config.credentials).absolute() / f"port-{port}"
+    return folder_of(config, name) or (beside if port and config.neighbors else None)
 
 
 def read(folder: Path) -> Note | None:
@@ -178,9 +183,11 @@ def note_run(folder: Path, run: Origin) -> None:
         files.write(folder / _ENTERED, msgspec.json.encode(run))
 
 
-def last_run(folder: Path) -> Origin | None:
+def last_run(folder: Path | None) -> Origin | None:
     with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode((folder / _ENTERED).read_bytes(), type=Origin)
+        return (
+            msgspec.json.decode((folder / _ENTERED).read_bytes(), type=Origin) if folder else None
+        )
     return None
 
 

@@ -43,21 +43,22 @@ def measure(
     statuses = {address: statuses[address] for address in addresses if address in first.values()}
     if discovery:
         statuses |= _discover(credentials, list(statuses.values()))
-    neighbors, lists_own_host = [], False
+    remote: list[Neighbor] = []
+    local: list[Neighbor] = []
     for address, status in statuses.items():
         try:
             if not status.group.member:
                 raise JoinRefused("it is not a member")
             rtt_s, is_local = asyncio.run(_path_to(address, credentials))
-            lists_own_host |= is_local and address in addresses
-            if is_local and not lists_own_host:  # Its rate says nothing of this machine's links.
-                continue
             alone = _sample(credentials, {status.name: address}, most_s, most_bytes)
-            neighbors.append(Neighbor(status.name, address, rtt_s, status.host, alone))
+            (local if is_local else remote).append(
+                Neighbor(status.name, address, rtt_s, status.host, alone)
+            )
         except (JoinRefused, OSError) as error:
             reason = error.reason if isinstance(error, JoinRefused) else error
             failures[address] = f"{address} cannot serve: {reason}."
-    if not neighbors:
+    # The rate of a worker on this machine says nothing of its links.
+    if not (neighbors := remote or local):
         raise wire.NoAnswer(" ".join(failures.values()))
     together = neighbors[0].alone
     if len(neighbors) > 1:

@@ -23,6 +23,7 @@ from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.ops import looking, wire
 from swarmfill.ops.choosing import Decision, decide
+from swarmfill.ops.notes import Note
 from swarmfill.ops.voting import Voter
 from swarmfill.ops.wire import Empty, Saved
 
@@ -55,9 +56,6 @@ class Waiter:
         self._unread: Sequence[str] = ()
         self._reading: asyncio.Future[Sequence[Saved]] | None = None
         self._reason, self._objection = "it has just started", ""
-        self._voters: set[str] = set()
-        """Those that have shown their ballots. While they vote, they do not listen."""
-        self._stands_since: float | None = None
 
     async def run(self, listener: Listener) -> Decision:
         """`ENTER`, or the decision that this machine restores the run."""
@@ -114,18 +112,8 @@ class Waiter:
         if note.force:
             can_win = note.is_open or note.force.is_fresh(time.time())
             return self._has_read and voter.stands and can_win
-        if voter.stands and not note.term and self._awaits_the_rest(answers, note.wait_s):
-            return False
         has_founder = any(isinstance(x, wire.Candidate) and x.name for x in answers.values())
         return has_founder or (note.trained and self._can_found)
-
-    def _awaits_the_rest(self, answers: looking.Answers, wait_s: float) -> bool:
-        """A job's machines start together, and a late one may bring a person's choice."""
-        now = asyncio.get_running_loop().time()
-        self._stands_since = now if self._stands_since is None else self._stands_since
-        names = [getattr(x, "name", "") for x in answers.values() if isinstance(x, wire.Message)]
-        names += self._voters - {*names, *(x.name for x in looking.ballots_in(answers))}
-        return len(names) < len(answers) and now < self._stands_since + wait_s
 
     async def _look_at_storage(self) -> None:
         """While that fails or hangs, this machine gives no answer, and so nobody restores."""
@@ -175,9 +163,8 @@ class Waiter:
             return
         if voter := self._voter:
             voter.take(request, link.peer.name)
-            if request.ballot:
-                self._voters.add(link.peer.name)
-            voter.change(lambda note: note)
+            # Whoever yields to a claim must not go on to elect a founder as well.
+            voter.change(Note.closed if request.claims else lambda note: note)
             force, listed = voter.note.force, {each.descent for each in self._states}
             if force and voter.has_copy and force.descent not in listed:
                 link.send(wire.Refused("it has yet to take in `take-over --force`."))

@@ -99,8 +99,6 @@ class Voter:
     def take(self, request: wire.AskEmpty, asker: str) -> None:
         if request.ballot and request.ballot.name == asker:
             self.hear(request.ballot)
-        if request.claims:  # Whoever yields to a claim must not go on to elect a founder as well.
-            self.change(Note.closed)
         backs = request.backs
         if backs and (backs.run, backs.name) == (self.note.run, self.name) and asker != self.name:
             self._backers.add(asker)

@@ -80,6 +80,8 @@ class AskEmpty(Message, frozen=True):
     ballot: Ballot | None = None
     claims: bool = False
     """As the asker's own `Empty` has it."""
+    founds: bool = False
+    """The asker is about to found from a state that a person has chosen."""
 
 
 class Flaws(msgspec.Struct, frozen=True):

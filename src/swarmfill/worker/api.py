@@ -437,9 +437,10 @@ def found(
     founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
     engine.run(engine.life.found(founding))
     ancestry.note_founded()
-    if descent.given_up and (run := engine.life.run):
+    home = notes.home_of(config, engine.life.name)
+    if home and descent.given_up and (run := engine.life.run):
         with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
-            notes.note_run(notes.home_of(config, engine.life.name), Origin(run, descent))
+            notes.note_run(home, Origin(run, descent))
     return Worker(engine, state)
 
 

@@ -11,7 +11,7 @@ from swarmfill.config import Config
 from swarmfill.descent import Dated
 from swarmfill.errors import ConfigError
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, notes, wire
+from swarmfill.ops import looking, wire
 from swarmfill.worker.joining.preparation import own_port
 from swarmfill.worker.saving import starts
 
@@ -37,9 +37,11 @@ def should_found(config: Config, closed: bool = False) -> bool:
     may be paused or cut off. The next `found` then looks once more, and joins any run that has
     begun since. It gives up a pending handover.
     """
-    seen = starts.run(_seen_by_founder(config, Credentials.load(config.credentials), closed))
+    credentials = Credentials.load(config.credentials)
+    seen = starts.run(_seen_by_founder(config, credentials, closed))
     if seen is not None:
-        starts.declare(config, starts.Start(is_chosen=True, seen=seen))
+        starts.declare(config, start := starts.Start(is_chosen=True, seen=seen))
+        starts.alongside(_announce(config, credentials, start))
     return seen is not None
 
 
@@ -52,16 +54,22 @@ def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool
     return bool(decision.chosen and decision.chosen.state.role == "current")
 
 
+async def _announce(config: Config, credentials: Credentials, start: starts.Start) -> None:
+    """Nothing listens here during a restore, so a handover's founder would go on without it."""
+    clock, word = asyncio.get_running_loop().time, wire.AskEmpty(founds=True)
+    until = clock() + config.founder_wait_s
+    while not start.is_over and clock() < until:
+        await wire.ask_all(config.neighbors, credentials, word, wire.Message, looking.PATIENCE_S)
+        await asyncio.sleep(_LOOK_S)
+
+
 async def _seen_by_founder(
     config: Config, credentials: Credentials, closed: bool
 ) -> list[Dated] | None:
     """The runs that the waiting machines know of, or None if one is live."""
-    said, clock = None, asyncio.get_running_loop().time
-    note = notes.read(notes.home_of(config, credentials.name)) if closed else None
-    # The others would go on from the handover during the restore, unless they get this claim.
-    claims_until = clock() + (note.wait_s if note and note.is_open else 0)
+    said = None
     while True:
-        question = wire.AskEmpty(claims=closed), wire.Message, looking.PATIENCE_S
+        question = wire.AskEmpty(), wire.Message, looking.PATIENCE_S
         answers, errors = await wire.ask_all(config.neighbors, credentials, *question)
         looking.require_accepted(credentials, {**answers, **errors})
         for address, group in looking.groups_in(answers).items():
@@ -69,10 +77,9 @@ async def _seen_by_founder(
                 log.warning(starts.JOINS_INSTEAD, address)
                 return None
         silent = sorted(at for at, x in errors.items() if not isinstance(x, wire.NobodyListens))
-        silent = silent if closed else sorted(wire.refusals(errors))
-        if not silent and (len(errors) <= 1 or clock() >= claims_until):  # One is its own address.
+        if not (silent := silent if closed else sorted(wire.refusals(errors))):
             return looking.runs_in(answers)
-        if silent and silent != said:
+        if silent != said:
             log.warning(
                 "This machine waits to found, since %s may still hold a run. If one is gone for "
                 "good, take it off every list of neighbors. %s",

@@ -105,13 +105,14 @@ class _Entry:
             is_next = bool(note and are_related(run, note.origin.run) and run != left)
             return looking.can_be_joined(group) and (is_asked or is_next)
 
-        if (note or is_asked) and (members := self._glance(is_live)[0]):
+        members, answers = self._glance(is_live) if note or is_asked else ([], {})
+        if members:
             log.warning(starts.JOINS_INSTEAD, members[0])
             return self._join_members(
                 members, self._config.reuse_state, trained=not self._ways.standby
             )
-        if held and (last := notes.last_run(notes.home_of(self._config, self._credentials.name))):
-            start.seen = (*start.seen, last)
+        home = notes.home_of(self._config, self._credentials.name) if held else None
+        start.seen = (*start.seen, *looking.runs_in(answers), *filter(None, [notes.last_run(home)]))
         if not note:
             if held and held.is_restored and self._config.neighbors and not is_asked:
                 self._spare_live_run(held)
@@ -194,7 +195,7 @@ class _Entry:
             voter = Voter(self._folder, note, self._credentials, has_copy and bool(ways.found))
             listen = functools.partial(ways.listen, config) if ways.listen else None
             election = Election(voter, config, listen)
-            outcome = starts.run(election.settle(config.founder_wait_s, until_over=bool(job)))
+            outcome = starts.run(election.settle(config.founder_wait_s, is_closed=bool(job)))
             if outcome.won_with:
                 return self._found_next(outcome.won_with)
             if outcome.members:

@@ -72,6 +72,7 @@ class Start:
     """How long that run waits for latecomers. None if it waits for all."""
     members: Sequence[str] = ()
     """Whom its first pull asks, since a neighbor may still be in the run before a handover."""
+    is_over: bool = False
 
     def descent_from(self, ancestor: Ancestor | None) -> Descent:
         if not ancestor:
@@ -85,6 +86,7 @@ _under_way: dict[object, Start] = {}
 
 def declare(config: Config, start: Start) -> None:
     """It holds for the next `found`, `join` or `standby` with these settings."""
+    _declared.get(_key(config), Start()).is_over = True
     _declared[_key(config)] = start
 
 
@@ -98,6 +100,7 @@ def beginning(config: Config) -> Iterator[Start]:
     try:
         yield start
     finally:
+        start.is_over = True
         _under_way.pop(_key(config), None)
 
 
@@ -121,6 +124,12 @@ def run(coroutine: Coroutine[Any, Any, T]) -> T:
         finally:
             if not outcome.done():
                 interrupted.set_result(None)
+
+
+def alongside(coroutine: Coroutine[Any, Any, None]) -> None:
+    threading.Thread(
+        target=asyncio.run, args=[coroutine], name="swarmfill-start", daemon=True
+    ).start()
 
 
 async def in_background(work: Callable[[], T]) -> T:
