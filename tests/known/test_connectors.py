@@ -1,7 +1,6 @@
 """Open bugs in restores and the connectors."""
 
 import time
-from types import SimpleNamespace
 
 import pytest
 import torch
@@ -11,7 +10,6 @@ from tests.torch.conftest import one_thread as one_thread
 from tests.torch.integrations.pairs import tell, told
 from tests.torch.integrations.pairs import together as together
 from tests.torch.integrations.programs import Loop, Steps
-from tests.torch.runs import Run, with_scheduler
 
 
 def known(entry):
@@ -35,14 +33,3 @@ def test_a_group_with_shared_callback_state_goes_on_without_a_hung_trainer(toget
         return went_on
 
     assert together(work)[1] == [True]
-
-
-@known("new-function-is-one-step-late")
-def test_a_new_length_that_a_function_reads_from_an_object_applies_at_once():
-    def decay(optimizer, length):
-        options = SimpleNamespace(length=length)
-        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda at: 1 - at / options.length)
-
-    program = with_scheduler(decay)
-    restored = Run(program, length=8).restore(Run(program, length=4).train(4))
-    assert restored["lr"] == 0.005

@@ -3,6 +3,7 @@
 import copy
 import functools
 from fractions import Fraction
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -11,6 +12,7 @@ import swarmfill
 from swarmfill import ConfigError
 from swarmfill.torch import Replica
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica
+from swarmfill.torch.state import settings
 from tests.torch.runs import Run
 from tests.torch.schedulers import SCHEDULERS, stock, third
 from tests.torch.state.components import Box
@@ -152,6 +154,62 @@ def test_a_function_that_reads_what_after_step_changes_is_not_taken_for_a_new_on
 
     first = Flat(steered).train(3)
     assert replicated(Flat(steered).restore(first).state) == replicated(first.state)
+
+
+def test_a_function_that_reads_a_variable_of_after_steps_is_not_taken_for_a_new_one():
+    def steered(model):
+        def steer(step):
+            nonlocal decay
+            decay = 1 / step
+
+        decay, optimizer = 1.0, torch.optim.SGD(model.parameters())
+        scheduler = stock.LambdaLR(optimizer, lambda _: decay)
+        return optimizer, Replica(model, optimizer, scheduler, after_step=steer)
+
+    first = Flat(steered).train(3)
+    assert replicated(Flat(steered).restore(first).state) == replicated(first.state)
+
+
+class Options(SimpleNamespace):
+    def total(self):
+        return self.train.length
+
+
+READERS = {
+    "an attribute": lambda options: options.train.length,
+    "a method": lambda options: options.total(),
+    "a key": lambda options: options.named["length"],
+    "a loader": lambda options: len(options.loader),
+    "a table": lambda options: options.table[-1].item(),
+}
+
+
+def reading(how):
+    def make(optimizer, rate, length):
+        read, table = READERS[how], torch.arange(length + 1)
+        options = Options(train=Options(length=length), named={"length": length}, table=table)
+        options.loader = torch.utils.data.DataLoader(range(length))
+        return stock.LambdaLR(optimizer, lambda at: 1 - at / read(options))
+
+    return make
+
+
+@pytest.mark.parametrize("how", READERS)
+def test_a_new_length_that_a_function_reads_from_an_object_applies_at_once(how):
+    first = run_of(reading(how), length=4).train(4)
+    assert run_of(reading(how), length=8).restore(first)["lr"] == 0.005
+
+
+def test_a_function_that_its_checkpoint_has_no_record_of_is_asked_about(monkeypatch):
+    make = functools.partial(run_of, reading("an attribute"))
+    with monkeypatch.context() as patch:
+        patch.setattr(settings, "_FUNCTIONS", "functions in another Python")
+        first = make(length=4).train(2)
+    assert make(length=4).restore(first)["lr"] == 0.005
+    with pytest.raises(ConfigError, match=r"LambdaLR.*optimizer\.lr"):
+        make(length=8).restore(first)
+    for side, rate in (("program", 0.0075), ("checkpoint", 0.005)):
+        assert make(length=8).restore(first, {"optimizer.lr": side})["lr"] == rate
 
 
 def rates_of(run):

@@ -8,10 +8,11 @@ import random
 from pathlib import Path
 
 import pytest
+import safetensors.torch
 import torch
 
 from swarmfill.torch.integrations.hooked import Hooked, Kept
-from tests.torch.integrations.pairs import hear, tell
+from tests.torch.integrations.pairs import hear, hooks, tell
 from tests.torch.integrations.pairs import together as together
 from tests.torch.integrations.programs import (
     Counting,
@@ -132,6 +133,99 @@ def test_what_the_hooks_of_save_state_keep_is_shared(together):
         return kept
 
     assert together(work) == [{"average": 0}] * 2
+
+
+@pytest.mark.parametrize("name", ["checkpoint-", "step_", "after"])
+def test_a_hook_of_save_state_may_read_its_folders_name(together, name):
+    """The last is no usual name, so only the program's own save can show it."""
+
+    def work(group, index):
+        def save(_, __, folder):
+            torch.save(kept, folder / f"{int(folder.name.removeprefix(name))}.pt")
+
+        def load(_, folder):
+            kept.update(torch.load(folder / f"{folder.name.removeprefix(name)}.pt"))
+
+        loop, kept = Loop(own := group(), [torch.ones(2)] * 40), {"average": index}
+        loop.accelerator.register_save_state_pre_hook(save)
+        loop.accelerator.register_load_state_pre_hook(load)
+        if name == "after":
+            loop.accelerator.save_state(Path("after0"))
+        loop.run()
+        return kept, own.save()._counts().stale
+
+    assert together(work) == [({"average": 0}, False)] * 2
+
+
+@pytest.mark.parametrize("among_weights", [False, True])
+def test_a_hook_of_load_state_may_read_accelerates_own_files(together, among_weights):
+    def work(group, index):
+        def save(_, weights, folder):
+            weights[0].update(kept) if among_weights else torch.save(kept, f"{folder}/own.pt")
+
+        def load(models, folder):
+            found = safetensors.torch.load_file(f"{folder}/model.safetensors")
+            own = found if among_weights else torch.load(f"{folder}/own.pt")
+            models.pop(0).load_state_dict(found, strict=False)
+            assert "param_groups" in torch.load(f"{folder}/optimizer.bin")
+            kept["average"] = own["average"].clone()
+
+        loop, kept = Loop(group(), [torch.ones(2)] * 40), {"average": torch.tensor([index])}
+        loop.accelerator.register_save_state_pre_hook(save)
+        loop.accelerator.register_load_state_pre_hook(load)
+        return loop.run()[0].weight.tolist(), kept["average"].item()
+
+    first, second = together(work)
+    assert first == second and first[1] == 0
+
+
+class Saver(callbacks.ModelCheckpoint):
+    def state_dict(self):
+        return {**super().state_dict(), "count": self.count, "files": self.files}
+
+    def load_state_dict(self, state):
+        super().load_state_dict(state)
+        self.count, self.files = state["count"], state["files"]
+
+
+def test_a_subclass_of_model_checkpoint_shares_all_but_the_paths_of_its_files(together):
+    def work(group, index):
+        saver = Saver(f"of{index}")
+        saver.count, saver.files = index, [Path(saver.dirpath, "first")]
+        lightning_trainer(group(), callbacks=[saver], enable_checkpointing=True).fit(
+            Judged(), loader_of()
+        )
+        return saver.count, saver.files[0].parent.name, Path(saver.best_model_path).parent.name
+
+    assert together(work) == [(0, "of0", "of0"), (0, "of1", "of1")]
+
+
+class SyncRefModelCallback(transformers.TrainerCallback):
+    """It has the name and the attribute of TRL's."""
+
+    def __init__(self):
+        self.ref_model = torch.nn.Embedding.from_pretrained(torch.zeros(100, 100))
+
+    def on_step_end(self, *_, **__):
+        self.ref_model.weight.data.add_(1)
+
+
+def test_a_joiner_takes_a_reference_model_that_a_callback_moves(together):
+    def meet(step, _):
+        if step == 3:
+            tell("under way")
+            hear("1 entered")
+
+    def work(group, index):
+        if index:
+            hear("under way")
+        trainer = trainer_of(group(), max_steps=30, save_strategy="no")
+        trainer.add_callback(syncing := SyncRefModelCallback())
+        trainer.add_callback(hooks(on_step_end=meet))
+        trainer.train()
+        return syncing.ref_model.weight.mean().item()
+
+    assert together(work, size=1) == [30, 30]
 
 
 def test_a_state_that_can_be_read_only_after_the_join_is_taken_then(together):

@@ -21,7 +21,7 @@ from accelerate.utils import send_to_device
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.stepping import params_of
 from swarmfill.torch.integrations import folders, in_place, lookahead, rotation, spares
-from swarmfill.torch.integrations.accelerate_states import SaveStateHooks
+from swarmfill.torch.integrations.accelerate_states import Naming, SaveStateHooks, naming_of
 from swarmfill.torch.integrations.group import (
     Group,
     Idle,
@@ -60,6 +60,8 @@ class Accelerator(accelerate.Accelerator):
         """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
         self._loss: Any = None
+        self._naming: Naming | None = None
+        """Of the last folder that the program gave `save_state`."""
         self._lookahead = lookahead.Lookahead()
 
     def epochs(self, count: float | None = None, *, steps: int | None = None) -> Iterator[int]:
@@ -207,7 +209,7 @@ class Accelerator(accelerate.Accelerator):
 
         if automatic:
             return self._save_numbered(write)
-        target = Path(output_dir)
+        target, self._naming = Path(output_dir), naming_of(output_dir)
         stamp = self.group.stamp if self.group.began else folders.Stamp()
 
         def written() -> bool:

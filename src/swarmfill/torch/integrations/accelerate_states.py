@@ -2,20 +2,33 @@
 
 from __future__ import annotations
 
+import contextlib
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
+from accelerate import checkpointing
 
 from swarmfill.errors import ProtocolError
 
-_FOLDER = "checkpoint"
+Naming = tuple[str, bool]
+"""A folder's name, and whether a hook gets it as a `Path` and not as text."""
+
+_USUAL_NAMES = "checkpoint-{}", "checkpoint_{}", "step_{}", "{}"
+
+
+def naming_of(folder: Any) -> Naming:
+    return Path(folder).resolve().name, isinstance(folder, Path)
 
 
 class SaveStateHooks:
-    """Their state is the files that they write. Both kinds are given a temporary folder."""
+    """Their state is the files that they write, and what they add to the weights.
+
+    Both kinds are given a temporary folder, which is named as the program names its own.
+    """
 
     def __init__(self, accelerator: Any) -> None:
         self._accelerator = accelerator
@@ -25,27 +38,85 @@ class SaveStateHooks:
     def __bool__(self) -> bool:
         return bool(self._saving and self._loading)
 
-    def state_dict(self) -> dict[str, torch.Tensor]:
-        models = list(self._accelerator._models)
-        weights = [self._accelerator.get_state_dict(each, unwrap=False) for each in models]
-        with tempfile.TemporaryDirectory() as home:
-            (folder := Path(home, _FOLDER)).mkdir()
+    def state_dict(self) -> dict[str, Any]:
+        """A hook may read the name, and the program may not have given one yet."""
+        known, step, errors = self._accelerator._naming, self._accelerator.group.step, []
+        usual = [(name.format(step), is_path) for is_path in (False, True) for name in _USUAL_NAMES]
+        for naming in [known] if known else usual:
+            try:
+                return self._save(naming)
+            except Exception as error:
+                errors.append(error)
+        raise errors[0]
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """Accelerate's own files are large, so they are written only for hooks that need them."""
+        if not any(added for _, added in state["weights"]):
+            with contextlib.suppress(Exception):
+                return self._load(state, whole=False)
+        return self._load(state, whole=True)
+
+    def _save(self, naming: Naming) -> dict[str, Any]:
+        models, first = list(self._accelerator._models), self._weights()
+        places = {id(each[key]): (at, key) for at, each in enumerate(first) for key in each}
+        weights = [each.copy() for each in first]
+        with _temporary(naming) as (folder, given):
             for hook in self._saving:
-                hook(models, weights, str(folder))
-            return {
-                str(path.relative_to(home)): torch.from_numpy(np.fromfile(path, np.uint8))
-                for path in sorted(Path(home).rglob("*"))
+                hook(models, weights, given)
+            files = {
+                str(path.relative_to(folder.parent)): torch.from_numpy(np.fromfile(path, np.uint8))
+                for path in sorted(folder.parent.rglob("*"))
                 if path.is_file()
             }
+        left = [  # Every worker has the models' own tensors, so their places suffice.
+            (
+                {key: places[id(value)] for key, value in each.items() if id(value) in places},
+                {key: value for key, value in each.items() if id(value) not in places},
+            )
+            for each in weights
+        ]
+        return {"naming": naming, "files": files, "weights": left}
 
-    def load_state_dict(self, files: dict[str, torch.Tensor]) -> None:
+    def _load(self, state: dict[str, Any], whole: bool) -> None:
         models = list(self._accelerator._models)
-        with tempfile.TemporaryDirectory() as home:
-            (folder := Path(home, _FOLDER)).mkdir()
-            for name, content in files.items():
-                if Path(name).is_absolute() or ".." in Path(name).parts:
-                    raise ProtocolError(f"{name!r} lies outside the checkpoint")
-                (path := Path(home, name)).parent.mkdir(parents=True, exist_ok=True)
+        with _temporary(state["naming"]) as (folder, given):
+            for name, content in state["files"].items():
+                (path := _inside(folder.parent, name)).parent.mkdir(parents=True, exist_ok=True)
                 content.numpy().tofile(path)
+            if whole:
+                self._add_accelerates_files(str(folder), state["weights"])
             for hook in self._loading:
-                hook(models, str(folder))
+                hook(models, given)
+
+    def _add_accelerates_files(self, folder: str, left: list[tuple[Any, Any]]) -> None:
+        """Only a call of `save_state` says in which format the weights are, so both are written."""
+        tool, own = self._accelerator, self._weights()
+        weights = [
+            {key: own[at][name] for key, (at, name) in places.items()} | added
+            for places, added in left
+        ]
+        save, rest = checkpointing.save_accelerator_state, ([], 0, tool.step, tool.scaler)
+        save(folder, weights, [], [], *rest, safe_serialization=False)
+        save(folder, weights, tool._optimizers, tool._schedulers, *rest)
+        for at, each in enumerate(tool._custom_objects):
+            if each is not tool._progress:
+                checkpointing.save_custom_state(each, folder, at)
+
+    def _weights(self) -> list[dict[str, Any]]:
+        tool = self._accelerator
+        return [tool.get_state_dict(each, unwrap=False) for each in tool._models]
+
+
+@contextlib.contextmanager
+def _temporary(naming: Naming) -> Iterator[tuple[Path, Path | str]]:
+    """The folder, and what a hook is given for it."""
+    name, is_path = naming
+    with tempfile.TemporaryDirectory() as home:
+        (folder := _inside(Path(home), name)).mkdir()
+        yield folder, folder if is_path else str(folder)
+
+
+def _inside(home: Path, name: str) -> Path:
+    if Path(name).is_absolute() or ".." in Path(name).parts:
+        raise ProtocolError(f"{name!r} lies outside the checkpoint")
+    return home / name

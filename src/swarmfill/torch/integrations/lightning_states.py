@@ -12,8 +12,7 @@ from swarmfill.torch.integrations.hooked import Kept
 
 
 def kept_by(trainer: Any) -> list[Kept]:
-    """A `Checkpoint` is about this worker's files."""
-    own = [each for each in trainer.callbacks if not isinstance(each, callbacks.Checkpoint)]
+    own = trainer.callbacks
     found = [_by_state_dict(each) for each in own if _overrides(each, "state_dict")]
     if trainer.datamodule is not None and _overrides(trainer.datamodule, "load_state_dict"):
         found.append(_by_state_dict(trainer.datamodule)._replace(is_costly=True))
@@ -38,14 +37,27 @@ def _by_state_dict(target: Any) -> Kept:
 
     def read() -> Any:
         state, bundled = target.state_dict(), base.state_dict(target)
-        return {key: state[key] for key in state if key not in bundled} if bundled else state
+        if not (bundled or _folder_of(target)):
+            return state
+        return _without_files(target, {key: state[key] for key in state if key not in bundled})
 
     def write(state: Any) -> None:
         if state:  # Lightning loads no empty one.
-            bundled = base.state_dict(target)
-            target.load_state_dict({**bundled, **state} if bundled else state)
+            own = target.state_dict() if _folder_of(target) else base.state_dict(target)
+            target.load_state_dict({**own, **state} if own else state)
 
     return Kept(target, read, write)
+
+
+def _folder_of(target: Any) -> str:
+    is_saver = isinstance(target, callbacks.Checkpoint)
+    return str(getattr(target, "dirpath", None) or "") if is_saver else ""
+
+
+def _without_files(target: Any, entries: dict[Any, Any]) -> dict[Any, Any]:
+    """A `Checkpoint` that took the paths of another worker's files would go on to delete them."""
+    folder = _folder_of(target)
+    return {key: each for key, each in entries.items() if not (folder and folder in repr(each))}
 
 
 def _by_hooks(target: Any, trainer: Any) -> Kept:
@@ -55,7 +67,7 @@ def _by_hooks(target: Any, trainer: Any) -> Kept:
     def read() -> Any:
         before = _checkpoint_of(trainer)
         target.on_save_checkpoint(*given, after := _outline(before))
-        return list(_added(before, after).items())
+        return list(_without_files(target, _added(before, after)).items())
 
     def write(added: Any) -> None:
         checkpoint = _outline(_checkpoint_of(trainer))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -13,15 +13,38 @@ from swarmfill.torch.integrations import sendable
 from swarmfill.torch.integrations.hooked import Kept
 
 _TALLIED = "early_stopping_patience_counter"
+_AVERAGES = {
+    "SyncRefModelCallback": ("ref_model",),
+    "BEMACallback": ("theta0_params", "ema_params", "running_model"),
+}
+"""TRL's callbacks that average the weights, with the attributes that no checkpoint holds."""
 
 
-def kept_by(callbacks: Iterable[Any]) -> list[Kept]:
+def kept_by(callbacks: Sequence[Any]) -> list[Kept]:
     exported = [
         _Exported(each)
         for each in callbacks
         if isinstance(each, ExportableState) and type(each).state is not EarlyStoppingCallback.state
     ]
-    return [Kept(each.callback, each.read, each.write) for each in exported]
+    return [Kept(each.callback, each.read, each.write) for each in exported] + [
+        _averages_of(each, names)
+        for each in callbacks
+        for kind, names in _AVERAGES.items()
+        if any(base.__name__ == kind for base in type(each).__mro__)
+    ]
+
+
+def _averages_of(callback: Any, names: Sequence[str]) -> Kept:
+    def read() -> list[torch.Tensor]:
+        held = [each for name in names if (each := getattr(callback, name, None)) is not None]
+        parts = (each.parameters() if isinstance(each, torch.nn.Module) else each for each in held)
+        return [tensor.detach() for part in parts for tensor in part]
+
+    def write(theirs: list[torch.Tensor]) -> None:
+        for own, values in zip(read(), theirs, strict=True):
+            own.copy_(values)
+
+    return Kept(callback, read, write)
 
 
 class _Exported:

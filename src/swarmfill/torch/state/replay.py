@@ -23,6 +23,7 @@ from torch.optim.lr_scheduler import (
 )
 
 from swarmfill.torch.compat import stepping
+from swarmfill.torch.state import functions
 
 RATES = ("lr", "initial_lr", "max_lr", "min_lr")
 _CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
@@ -52,23 +53,28 @@ class Replay:
         """What each function of a `MultiplicativeLR` begins with, where no state dict shows it."""
         phases = (phase for each in self.played.values() for phase in stepping.phases(each))
         return [
-            _factor(function, 1)
+            _factor(function, 1) if _is_fixed(function) else None
             for phase in phases
             if isinstance(phase, MultiplicativeLR)
             for function in phase.lr_lambdas
         ]
 
-    def has_new_function(self) -> bool:
+    def functions_digest(self) -> bytes | None:
+        return functions.digest(self._functions())
+
+    def has_only_fixed_functions(self) -> bool:
+        return all(map(_is_fixed, self._functions()))
+
+    def gives_other_rates(self) -> bool:
         """Whether a loaded `LambdaLR` no longer gives the rates that it gave in the saved run."""
         for scheduler in self.played.values():
             begun = [p for p in stepping.phases(scheduler) if getattr(p, "last_epoch", 0) >= 0]
             if not begun or type(phase := begun[-1]).get_lr is not LambdaLR.get_lr:
                 continue
-            functions = cast(LambdaLR, phase).lr_lambdas
             for function, base, last in zip(
-                functions, phase.base_lrs, phase.get_last_lr(), strict=False
+                cast(LambdaLR, phase).lr_lambdas, phase.base_lrs, phase.get_last_lr(), strict=False
             ):
-                factor = _factor(function, phase.last_epoch)
+                factor = _factor(copy.copy(function), phase.last_epoch)
                 if factor is not None and not math.isclose(base * factor, last, rel_tol=1e-6):
                     return True
         return False
@@ -92,6 +98,10 @@ class Replay:
             yield
         finally:
             self._go_to(states, rates)
+
+    def _functions(self) -> list[Any]:
+        phases = (phase for each in self.played.values() for phase in stepping.phases(each))
+        return [f for phase in phases if isinstance(phase, LambdaLR) for f in phase.lr_lambdas]
 
     def _play(self, counts: Mapping[str, int]) -> None:
         self._go_to(self._first_states, self._first_rates)
@@ -139,9 +149,8 @@ def _count(
 
 
 def _factor(function: Any, step: int) -> float | None:
-    if _is_fixed(function):
-        with contextlib.suppress(Exception):  # It may not take that step.
-            return float(function(step))
+    with contextlib.suppress(Exception):  # It may not take that step.
+        return float(function(step))
     return None
 
 

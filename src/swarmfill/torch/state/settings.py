@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import logging
 import math
+import sys
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from types import NoneType
 from typing import Any
@@ -42,6 +43,8 @@ _PROGRESS = frozenset(
 _MORE = "swarmfill"
 """No object has this name. The record's entry under it is missing up to commit 3bb0b7c."""
 _UNRECORDED = "in the checkpoint, which does not say what its run began with"
+_FUNCTIONS = f"functions in {sys.implementation.cache_tag}"
+"""Each Python compiles them in its own way. The record lacks them up to commit 22d16f27."""
 _LONGEST_LIST = 4096
 
 
@@ -66,6 +69,7 @@ class Settings:
             "defaults": {name: _defaults(each) for name, each in self._optimizers.items()},
             "keys": {n: _keys_digest(s) for n, s in states.items() if n not in self._optimizers},
             "factors": {name: each.first_factors() for name, each in self._replays.items()},
+            _FUNCTIONS: {name: each.functions_digest() for name, each in self._replays.items()},
         }
         self.packed = tensors.pack((record, bytes(p.requires_grad for p in params.values())))
 
@@ -127,6 +131,15 @@ class Settings:
             old, new = (each.get(_MORE, {}).get("factors", {}).get(name) for each in (theirs, ours))
             doubts |= self._settle_rates(name, ended, lost_schedule, old, new, changes, prefer)
             doubts |= self._settle_holders(name, ended, changes, prefer)
+            old, new = (
+                each.get(_MORE, {}).get(_FUNCTIONS, {}).get(name) for each in (theirs, ours)
+            )
+            if old and new:
+                changes.functions[name] = "checkpoint" if old == new else "program"
+            elif self._replays[name].has_only_fixed_functions():
+                changes.functions[name] = "program"
+            else:
+                changes.functions[name] = prefer.winner(f"{name}.lr")
             if name in changes.rewound:
                 changes.unknown[name] = {
                     path: value
@@ -283,8 +296,17 @@ class Settings:
                 *(len(changes.trained), next(iter(changes.trained))),
             )
         for name, replay in self._replays.items():
-            if name not in changes.rewound and replay.has_new_function():
-                changes.rewound[name] = {}
+            winner = changes.functions[name]
+            if name in changes.rewound or winner == "checkpoint" or not replay.gives_other_rates():
+                continue
+            if not winner:
+                raise ConfigError(
+                    f"The weights were restored, but the LambdaLR of {name!r} does not give the "
+                    "saved rate, and the checkpoint does not say whether its function is new. If "
+                    f"it is, restore again with prefer={{'{name}.lr': 'program'}}, and otherwise "
+                    "with 'checkpoint'."
+                )
+            changes.rewound[name] = {}
         for name in sorted({*changes.rewound, *changes.following}):
             self._rewind(name, changes)
 
@@ -352,6 +374,8 @@ class Changes:
         self.rewound: dict[str, dict[int, Any]] = {}
         """The optimizers whose rate or schedule is new, each with the rates that no replay gives:
         those of the groups that have not changed, and those that a plateau has reduced."""
+        self.functions: dict[str, str | None] = {}
+        """By optimizer: whose rate wins if a `LambdaLR` no longer gives the saved one."""
         self.following: dict[str, dict[int, int]] = {}
         """By optimizer: the added groups that take another's rate and schedule, and whose."""
 
