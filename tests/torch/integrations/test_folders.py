@@ -272,9 +272,7 @@ def test_older_checkpoints_are_deleted_after_a_callback_has_saved_one(group):  #
     assert os.listdir("out") == ["checkpoint-3"]
 
 
-def test_a_file_of_a_killed_save_stays_as_it_does_under_accelerate_alone(group):  # noqa: F811
-    """Nothing tells it from a file that the user has put there since."""
-
+def test_a_file_of_a_killed_save_is_no_part_of_the_next_checkpoint(group):  # noqa: F811
     def files_after_a_kill(own, folder):
         def hook(*_):
             Path(folder, f"weights-{step}").touch()
@@ -289,7 +287,7 @@ def test_a_file_of_a_killed_save_stays_as_it_does_under_accelerate_alone(group):
         return sorted(each.name for each in Path(folder).glob("weights-*"))
 
     ours, plain = files_after_a_kill(group(), "ours"), files_after_a_kill(None, "plain")
-    assert ours == plain == ["weights-4", "weights-6", "weights-8"]
+    assert ours == ["weights-4", "weights-6"] and plain == [*ours, "weights-8"]
 
 
 @pytest.fixture

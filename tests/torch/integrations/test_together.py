@@ -30,6 +30,7 @@ from tests.torch.integrations.programs import (
 )
 from tests.torch.integrations.tools import (
     DATA,
+    Group,
     Trainer,
     alone,  # noqa: F401
     assert_same,
@@ -90,6 +91,29 @@ def test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes(al
     trainer.add_callback(hooks(on_evaluate=decide, on_step_end=depart))
     trainer.train()
     assert os.listdir("out") == ["checkpoint-2"]
+
+
+@pytest.mark.parametrize("wanted", [False, True])
+@pytest.mark.parametrize(("hook", "due"), [("on_step_end", 3), ("on_evaluate", 2), ("on_log", 2)])
+def test_a_worker_asks_its_own_callbacks_before_it_stands_in(alone, monkeypatch, hook, due, wanted):  # noqa: F811
+    """At step 3 it hears of a checkpoint that another is to write, and that worker then leaves."""
+
+    def follow(step, control):
+        if step == 3:
+            trainer._due = trainer.group.stamp._replace(step=due, writer="another")
+            control.should_save = due == step
+        trainer._orphaned |= step == 4
+
+    def decide(step, control):
+        control.should_save &= wanted or step != 3
+
+    monkeypatch.setattr(Group, "leads", property(lambda group: group.step != 3))
+    options = {"eval_strategy": "steps", "eval_steps": 3, "logging_steps": 3, "save_steps": 99}
+    trainer = trainer_of(alone(), max_steps=5, **options)
+    trainer.add_callback(hooks(on_step_end=follow))
+    trainer.add_callback(hooks(**{hook: decide}))
+    trainer.train()
+    assert sorted(os.listdir("out")) == [*["checkpoint-4"] * wanted, "checkpoint-5"]
 
 
 @pytest.mark.parametrize(

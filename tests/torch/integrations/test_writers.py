@@ -493,8 +493,6 @@ def test_a_file_that_cannot_be_checked_beside_a_dead_writer_is_not_resumed_unask
 
 
 def test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too(tmp_path):
-    """So a save is not repeated for the mark that a former run has left."""
-
     def job(value):
         accelerator, model = accelerate.Accelerator(cpu=True), torch.nn.Linear(1, 1)
         torch.nn.init.constant_(accelerator.prepare(model).bias, value)
@@ -551,3 +549,41 @@ def test_the_tools_own_files_are_all_confirmed_beside_a_dead_writer(
     else:
         saving_with(group(), lambda folder: torch.save(torch.ones(2), folder / "own.pt"))
     assert len(saved) == 3 and list(map(spares.require_whole, saved)) == saved
+
+
+@pytest.mark.parametrize("end", [kill, lambda: 1 / 0], ids=["is killed", "raises"])
+@pytest.mark.parametrize("first", [True, False], ids=["new folder", "over another"])
+def test_only_the_new_files_of_an_unfinished_save_are_set_aside(target, first, end):
+    target.mkdir()
+    (target / "before").touch()
+    if not first:
+        save(target, 4, "a")
+    with contextlib.suppress(ZeroDivisionError):
+        save(target, 8, "a", (target / "of8").mkdir, "of8/own", "before", "x", end)
+    (target / "after").touch()
+    os.utime(target / "after", (later := time.time() + 60, later))
+    save(target, 6, "b", run=2)
+    assert manifest.files_in(spares.require_whole(target)).keys() == {"before", "after", *"xy"}
+    assert not (target / "of8").exists()
+    assert [each.read_text() for each in target.glob(".swarmfill-stray-*")] == ["a8"]
+
+
+def test_an_earlier_runs_paused_writer_that_wakes_and_dies_spoils_no_save(target):
+    def meanwhile():
+        save(target, 8, "b", "x", lambda: wake_and_die(target), "y", run=2)
+        found.append(read(target))
+
+    found = []
+    save(target, 4, "a", meanwhile, kill)
+    assert found == [["b8"] * 2]
+
+
+def test_a_save_is_made_once_beside_an_earlier_runs_dead_writer(target):
+    def files():
+        passes.append((target / "y").write_text(str(time.monotonic_ns())))
+
+    passes = []
+    save(target, 4, "a", "x", kill)
+    with folders.claim(target.parent, folders.Stamp(2, 8, "b"), lambda: False) as claim:
+        in_place.write(target, claim, files, in_place.Layout("y"))
+    assert spares.require_whole(target) == target and len(passes) == 1

@@ -10,13 +10,14 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import fcntl
 import logging
 import os
 import re
 import shutil
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -24,7 +25,7 @@ from urllib.parse import quote
 import msgspec
 
 from swarmfill.checkpoint.writers import heartbeating
-from swarmfill.torch.integrations import folders, old_folders, spares
+from swarmfill.torch.integrations import folders, old_folders, spares, strays
 from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
 from swarmfill.torch.integrations.manifest import MANIFEST, Manifest, files_in, manifest_of
 from swarmfill.torch.integrations.spares import MARK, SPARE, WRITER
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 
 _TURN, _DISTURBED, _PARTIAL = "turn", "disturbed", "partial"
 """In a writer's folder. It touches the first while it lives, and makes a spare in the last."""
+_LOCK = "lock"
+"""A writer holds it until it dies, also while it is paused."""
 _MOST_REPEATS = 3
 _TICK_S = 2.5
 """Longer than the step of any file system's times."""
@@ -106,6 +109,8 @@ class _Writer:
         self.drafted = drafted
         """The files of a save that only renames them into the folder, and so writes into none."""
         self._saved: Manifest | None = None
+        self._beside_paused = False
+        """Whether a writer that was taken for dead has been seen to hold its lock."""
         self._set_aside: dict[str, Path] = {}
         """By each renamed file's new name, its former path."""
         self._home = claim.root.parent.resolve()
@@ -125,7 +130,7 @@ class _Writer:
             while True:
                 self._await_turn()
                 try:
-                    with heartbeating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                    with self._at_work():
                         self._attempt(save)
                     return
                 except Exception:
@@ -139,6 +144,20 @@ class _Writer:
             (self._own / _TURN).unlink(missing_ok=True)
             if not self._marked:
                 shutil.rmtree(self._own, ignore_errors=True)
+            for name, path in self._set_aside.items():
+                if (self._target / name).exists():
+                    log.warning("%s is no part of this checkpoint, and is now %s.", path, name)
+
+    @contextlib.contextmanager
+    def _at_work(self) -> Iterator[None]:
+        with contextlib.ExitStack() as held:
+            with contextlib.suppress(OSError):  # Not every file system has locks.
+                fcntl.flock(
+                    held.enter_context((self._own / _LOCK).open("a+")),
+                    fcntl.LOCK_SH | fcntl.LOCK_NB,
+                )
+            with heartbeating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                yield
 
     def _await_turn(self) -> None:
         """Until each other writer has ended or is silent. Of two that wait, one steps back."""
@@ -165,11 +184,14 @@ class _Writer:
         if earlier and self._is_leftover(earlier):
             folders.remove(self._spares(), self._home)
             earlier = None
+        self._beside_paused |= any(map(_holds_its_lock, self._others()))
+        if earlier != target and spares.marked_writers(target):
+            self._hide_strays(earlier)
         has_checkpoint = earlier and (earlier / self._layout.sign).exists()
         spare = self._spare_of(earlier) if earlier and has_checkpoint else None
-        self._marked = True
-        self._show()
-        folders.sync(self._own, [MARK])
+        self._mark()
+        strays.note_files(target, self._own)
+        folders.sync(self._own, [strays.FOUND])
         self._require_undisturbed()
         if spare:
             self._remove_loaded_files()
@@ -186,11 +208,24 @@ class _Writer:
             self._drop_rewritten()
             self._finish(self.drafted or self._confirmed(save, self._manifest_of(now)))
 
+    def _mark(self) -> None:
+        self._marked = True
+        self._show()
+        folders.sync(self._own, [MARK])
+
+    def _hide_strays(self, spare: Path | None) -> None:
+        self._mark()
+        self._require_undisturbed()
+        for name, path in strays.hide(self._target, spare, self._listed).items():
+            self._set_aside[name] = path
+            self._first_files[str(path.relative_to(self._target))] = ()
+
     def _confirmed(self, save: Callable[[], object], manifest: Manifest) -> Manifest:
-        """Another writer of this run may have woken, written a file and died, all unseen.
+        """Another writer may have woken, written a file and died, all unseen.
 
         Only saving again shows what this save's files hold. A file stands once it has come out the
         same twice. One that differs three times, as with a clock in it, is listed as unchecked.
+        An earlier run's mark stays for good, so it counts only if its writer still held its lock.
         """
         run = f"@{WRITER}{self._claim.stamp.founded_ns}-"
         others = set(spares.marked_writers(self._target)) - {self._own}
@@ -200,7 +235,7 @@ class _Writer:
             before = [each.get(name) for each in earlier]
             return manifest.hashes[name] in before or 1 < len(before) == len(set(before))
 
-        if not any(run in each.name for each in others):
+        if not (self._beside_paused or any(run in each.name for each in others)):
             return manifest
         while len(earlier) < _MOST_REPEATS and not all(map(is_settled, manifest.hashes)):
             self._require_undisturbed()
@@ -254,7 +289,8 @@ class _Writer:
         with contextlib.suppress(OSError, _Disturbed):
             earlier = spares.whole(self._target) if self._marked else None
             if earlier and earlier != self._target:
-                with heartbeating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                with self._at_work():
+                    self._hide_strays(earlier)
                     self._give_way(earlier)
 
     def _give_way(self, earlier: Path | None) -> None:
@@ -291,7 +327,7 @@ class _Writer:
                 path.unlink(missing_ok=True)
                 continue
             while os.path.lexists(aside):
-                aside = aside.with_name(f"{aside.name}.replaced")
+                aside = aside.with_name(aside.name + strays.REPLACED)
             self._set_aside[aside.name] = path
             path.rename(aside)
 
@@ -376,6 +412,15 @@ class _Writer:
 
     def _spares(self) -> list[Path]:
         return spares.beside(self._target, SPARE)
+
+
+def _holds_its_lock(writer: Path) -> bool:
+    try:
+        with (writer / _LOCK).open("r+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def _take_for_dead(writer: Path) -> None:

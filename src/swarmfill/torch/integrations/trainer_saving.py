@@ -89,6 +89,8 @@ class Saving(transformers.Trainer):
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
         """The last checkpoint that `save_strategy` asked for, and who is to write it."""
+        self._last_due: folders.Stamp | None = None
+        """What that was when the loop last looked."""
         self._orphaned = False
         self.group.replica.on_update = self._note_update
 
@@ -121,19 +123,29 @@ class Saving(transformers.Trainer):
         self, tr_loss: Any, grad_norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
     ) -> None:
         self._rotate(trial)  # A callback may have called `_save_checkpoint`.
+        step = self.group.step
         owed, planned = self._owes(self._home(trial)), self.control.should_save
-        self.control.should_save = planned or owed
+        fresh, self._last_due = self._due if self._due != self._last_due else None, self._due
+        fresh = fresh if self.args.save_strategy == "steps" else None
+        # A worker that has passed the step asks its callbacks now, in case it must stand in. On
+        # one that writes what they ask for, their consent could not be told from a request.
+        asks = fresh is not None and fresh.step < self.group.step and not self._writes_requests()
+        self.control.should_save = planned or owed or asks
         try:
             self._hold_back()
             super()._maybe_log_save_evaluate(tr_loss, grad_norm, model, trial, *args, **kwargs)
         finally:
             self._holding = False
-        if (planned or owed) and not self._asked:  # A callback has called it off.
+        is_now = fresh is not None and fresh.step == step
+        if (planned or owed or asks or is_now) and not self._asked:  # A callback has called it off.
             self._due = None
-        stops = self.control.should_training_stop or not self.group.replica.steps_left()
         late = self._owes(self._home(trial))
-        if late or (self._asked and (owed or self.group.leads or stops)):
-            self._write(model, trial, made_up=not self._asked or (owed and not planned))
+        if late or (self._asked and (owed or self._writes_requests())):
+            self._write(model, trial, made_up=not self._asked or ((owed or asks) and not planned))
+
+    def _writes_requests(self) -> bool:
+        stops = self.control.should_training_stop or not self.group.replica.steps_left()
+        return bool(self.group.leads or stops)
 
     def _write(self, model: Any, trial: Any, made_up: bool) -> None:
         """A subclass may write the whole checkpoint by itself, with no draft."""
