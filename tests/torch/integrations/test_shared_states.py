@@ -83,6 +83,19 @@ def test_a_trainers_callback_is_shared_whatever_its_types_and_bases(together, ki
     assert together(work) == [(102, 102)] * 2
 
 
+def test_a_trainer_counts_the_groups_tokens(together):
+    """One worker repeats a batch in the second step, which does not count."""
+
+    def work(group, _):
+        options = {"num_train_epochs": 1, "include_num_input_tokens_seen": "all"}
+        trainer = trainer_of(group(), dataset=DATA[:12], save_strategy="no", **options)
+        trainer.add_callback(Counting())
+        trainer.train()
+        return trainer.state.num_input_tokens_seen
+
+    assert together(work) == [sum(len(each["input_ids"]) for each in DATA[:12])] * 2
+
+
 class ByHooks:
     def on_save_checkpoint(self, *given):
         del given[-1]["state_dict"][min(given[-1]["state_dict"])]

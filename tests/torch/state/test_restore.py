@@ -396,6 +396,24 @@ def test_a_run_can_move_to_the_portable_optimizer(name, options, dtype):
         assert value == 2 if key == "step" else torch.allclose(value, theirs.float(), rtol=0.02)
 
 
+@pytest.mark.parametrize(
+    ("name", "key", "value"),
+    [
+        ("AdamW", "amsgrad", True),
+        ("SGD", "dampening", 0.5),
+        ("Muon", "adjust_lr_fn", "match_rms_adamw"),
+    ],
+)
+def test_a_setting_that_the_portable_optimizer_lacks_is_logged(name, key, value, caplog):
+    def state_of(package, **options):
+        model = torch.nn.Linear(2, 2, bias=False)
+        return TorchState(model, {"own": getattr(package, name)(model.parameters(), **options)})
+
+    capture = state_of(torch.optim, **{key: value}).capture()
+    state_of(optim).restore(restoring.Saved(capture.describe(), capture.buffers(), 1))
+    assert caplog.text.count("own.param_groups.") == 1 and f"0.{key}" in caplog.text
+
+
 def amsgrad(model):
     optimizer = torch.optim.AdamW(model.parameters(), amsgrad=True)
     return optimizer, Replica(model, optimizer)

@@ -104,7 +104,9 @@ class Trainer(Saving):
             saved=self._saved,
             tally=Tally(self._read_tally, self._write_tally),
             hooked=kept_by(self.callback_handler.callbacks),
+            tokens=self.state.num_input_tokens_seen,
         )
+        self._initial_num_input_tokens_seen = self.group.replica.tokens
         self.begin_saving()
         self.optimizer: Any = Idle(self.optimizer, self._commit)
         self.lr_scheduler: Any = Idle(self.lr_scheduler)
@@ -129,7 +131,7 @@ class Trainer(Saving):
             return [], None
         batches, items = get((m.batch for m in share), len(share), device)
         self._at, self._loss, self._items = 0, 0.0, None if items is None else float(items)
-        self._flow.idle = False
+        self._flow.idle, self._tokens_before = False, self.state.num_input_tokens_seen
         return batches + [{}] * (num_batches - len(batches)), items
 
     def _train_on(
@@ -214,7 +216,8 @@ class Trainer(Saving):
 
     def _commit(self) -> None:
         """A loss that is a mean over tokens counts by its tokens."""
-        step = self.group.step
+        step, replica = self.group.step, self.group.replica
+        replica.own_tokens = max(int(self.state.num_input_tokens_seen - self._tokens_before), 0)
         self.group.commit(self._loss, self._items)
         self._flow.repeats = self.group.step == step and self.group.replica.had_no_batch
 
@@ -312,3 +315,5 @@ class _Flow(transformers.TrainerCallback):
         self._step = state.global_step = group.step
         state.max_steps = group.step + group.replica.steps_left(group.worker.size)
         state.epoch = float(group.replica.progress)
+        if self._trainer.args.include_num_input_tokens_seen != "no":
+            state.num_input_tokens_seen = group.replica.tokens

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import inspect
 import logging
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -153,8 +154,9 @@ class Restore:
     def finish(self) -> None:
         """Once the rewritten checkpoint has been loaded."""
         self._report()
-        for optimizer in self._converted.values():
+        for name, optimizer in self._converted.items():
             optimizer.convert_state()
+            _log_lost_settings(name, optimizer)
         self._chosen.apply(self._changes)
 
     def _report(self) -> None:
@@ -265,6 +267,16 @@ def require_settings(
         if ours.get(name) != theirs.get(name):
             absent = "not tied" if name.startswith("model.") else "missing"
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
+
+
+def _log_lost_settings(name: str, optimizer: Portable) -> None:
+    """It steps as PyTorch's does by default, whatever further settings its groups have loaded."""
+    stock = inspect.signature(getattr(torch.optim, type(optimizer).__name__)).parameters
+    for number, group in enumerate(optimizer.param_groups):
+        for key in sorted((group.keys() & stock.keys()) - {"params", *optimizer.defaults}):
+            if not tensors.same(group[key], default := stock[key].default):
+                title = f"{name}.param_groups.{number}.{key}"
+                restoring.log_replaced(title, repr(group[key]), repr(default))
 
 
 def _is_the_programs(target: object) -> bool:
