@@ -19,7 +19,11 @@ A `MultiplicativeLR` is played on trial before anything is loaded. A rate that d
 The first factor is recorded to tell those apart, and where it is equal, `prefer` decides.
 
 A `LambdaLR` is evaluated at the saved step. The first version did so for every function, and so would take one that reads what `after_step` changes for a new one, and break an unchanged program's bits.
-Now only a function that refers to nothing but plain values is called. Any other takes over one step late.
+The second called only a function that refers to nothing but plain values, and left any other one step late.
+
+Now a run records a digest of its functions' code, and of the values that the code names, as they are at the start. Only a function with another digest is evaluated.
+To record a few of its results instead would call it in every run, and a function may count its calls. The digest differs between Pythons, and there is none if a variable is yet to be set or
+the function leads to over 2,000 objects. Without one, a function of plain values is evaluated as before, and for any other `prefer` decides if the rate differs.
 
 ## A plateau
 

@@ -10,6 +10,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Tried.** A stand-in folder kept it, and [lost users' files](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). A copy beside the folder was not built: a mount point has no such place, and it would stay behind when the folder is moved or deleted on purpose.
 
-**Fix.** The marks and the spare copy now lie beside the folder. See [the design](../tools-checkpoints.md#whose-files-they-are). A mount point still has them inside.
+**Fix.** The marks and the spare copy now lie beside the folder. See [the design](../tools-checkpoints.md#whose-files-they-are). A mount point has [an entry of its own](hook-clears-a-mount-point.md).
 
 **Test.** `tests/torch/integrations/test_writers.py::test_a_hook_that_deletes_its_own_folder_leaves_the_checkpoint_before`

@@ -11,6 +11,6 @@ A resume reads the hidden copy, or refuses the folder. `from_pretrained` does ne
 
 **Tried.** A stand-in folder kept this from happening, and lost users' files in each of its forms. To copy the whole checkpoint back would replace files in a folder that the program also writes, so it was not built.
 
-**Fix.** A writer that wakes now puts the later checkpoint's files back from the spare copy. A mix still shows while a writer is at work or after it was killed, as with the tool alone.
+**Fix.** A writer that wakes now puts the later checkpoint's files back from the spare copy. An unfinished save has [an entry of its own](other-programs-read-a-mix.md).
 
 **Test.** `tests/torch/integrations/test_in_place.py::test_another_program_reads_one_step_after_a_writer_has_woken`

@@ -8,9 +8,9 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** [States are told](own-callbacks-state-is-each-workers.md) only from a worker's second commit on.
 
-**Fix.** A founder that has restored a checkpoint puts its states in the group's notes. A worker that joins before the first step loads
-them before any hook runs. A later one does not, since a state may wrap the model.
+**Fix.** A founder that has restored a checkpoint puts its states in the group's notes. Every joiner loads them, or
+the states that were told since, before its first step.
 
-**Cost.** Up to 2 KiB more in the state. One that joins just after the first step still has fresh callbacks until its first commit.
+**Cost.** Up to 2 KiB more in the state.
 
 **Test.** `tests/torch/integrations/test_hooked.py::test_all_workers_begin_with_the_state_that_the_founder_restored`

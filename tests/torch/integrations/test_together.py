@@ -503,3 +503,33 @@ def test_a_worker_that_joins_while_an_average_is_validated_gets_the_trained_weig
         return fit(group(), Waiting, callback=callback, num_sanity_val_steps=0).first
 
     torch.testing.assert_close(*together(work, size=1), rtol=0, atol=0)
+
+
+def test_no_sample_is_read_before_the_loop_has_begun_its_epoch(together):
+    """Each epoch has its own samples, in three batches for two workers."""
+
+    def work(group, _):
+        loop, seen = Loop(group(), shard := [torch.zeros(2)] * 6), []
+        for epoch in loop.accelerator.epochs(3):
+            shard[:] = [torch.full([2], 6.0 * epoch + at) for at in range(6)]
+            for batch in loop.loader:
+                seen += batch[:, 0].tolist()
+                loop.usual(batch / 100)
+        return seen
+
+    assert set().union(*together(work)) == set(range(18))
+
+
+def test_a_pair_goes_on_into_the_next_epoch_while_one_trainer_hangs(together):
+    def work(group, index):
+        def turn(loop, batch):
+            if index and own.step:
+                hear("went on")
+            elif own.replica.loop_epoch:
+                tell("went on")
+            loop.usual(batch)
+
+        Loop(own := group(), [torch.ones(2)] * 40).run(turn)
+        return own.replica.steps_left()
+
+    assert together(work)[0] == 0

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -16,17 +15,17 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils import data
 
 from swarmfill.config import Config
-from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
 from swarmfill.torch.compat.wrappers import bare
 from swarmfill.torch.data.reading import Micro, Split, seeded
 from swarmfill.torch.integrations import passing, stages
+from swarmfill.torch.integrations.epochs import EpochSampler
 from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
 from swarmfill.torch.integrations.lockstep import Lockstep
 from swarmfill.torch.integrations.padding import PaddedWorker, Padding
-from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
+from swarmfill.torch.integrations.planned import Plan, PlannedReplica
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
 
@@ -143,7 +142,8 @@ class Group:
             loader.collate_fn, micro, loader.batch_sampler.drop_last
         )
         dropped = _dropped_by(loader)
-        sampler = (functools.partial(TrimmedSampler, dropped) if dropped else Sampler)(
+        sampler = EpochSampler(
+            dropped,
             len(self._dataset),
             micro * accumulate,
             epochs=None if epochs is None else math.ceil(epochs),

@@ -14,7 +14,6 @@ from torch.optim.lr_scheduler import LambdaLR
 
 from swarmfill.data import batch_notes
 from swarmfill.data.sampler import Sampler
-from swarmfill.data.shuffle import SampleOrder
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec, restoring
 from swarmfill.torch.compat import stepping
@@ -63,14 +62,6 @@ class Plan(NamedTuple):
     the last epoch follows the data."""
     dropped: int = 0
     """The samples at the end of each epoch that `drop_last` leaves out."""
-
-
-class TrimmedSampler(Sampler):
-    """Never hands out the last samples of an epoch's order."""
-
-    def __init__(self, dropped: int, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self.order = SampleOrder(self.state, dropped)
 
 
 class PlannedReplica(Replica):
