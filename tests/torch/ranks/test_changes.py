@@ -80,6 +80,18 @@ def test_a_divided_optimizer_and_a_wrapper_that_was_not_handed_over_are_refused(
     lab.run(2, refusals)
 
 
+def wrapped_later(config):
+    model = nn.Linear(3, 3)
+    replica = Replica(model, torch.optim.SGD(model.parameters()))
+    _wrapper = DistributedDataParallel(model)
+    with pytest.raises(UnsupportedValue, match="Hand over that wrapper"), replica.found(config):
+        pass
+
+
+def test_a_wrapper_that_is_made_after_the_adapter_is_refused(lab):
+    lab.run(2, wrapped_later, lab.config("a"))
+
+
 def progress(config):
     job, seen = Job("streaming", "fsdp", length=24, overlap=3), []
     with job.replica.found(config) as worker:

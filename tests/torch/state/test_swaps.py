@@ -40,3 +40,13 @@ def test_a_pull_waits_until_the_rows_are_back(configs, monkeypatch):
             threading.Event().wait(0.05)
         pulling.result()
     assert torch.equal(copied, kept)
+
+
+def test_an_adapter_that_is_merged_into_frozen_weights_counts_as_a_swap():
+    model = nn.Linear(16, 16)
+    kept = model.weight.requires_grad_(False).clone()
+    capture = Replica(model, torch.optim.SGD([model.bias])).state.capture()
+    model.weight.data += 1
+    assert capture.swapped()
+    model.weight.data.copy_(kept)
+    assert not capture.swapped()

@@ -95,9 +95,9 @@ class SaveStateHooks:
             {key: own[at][name] for key, (at, name) in places.items()} | added
             for places, added in left
         ]
-        save, rest = checkpointing.save_accelerator_state, ([], 0, tool.step, tool.scaler)
-        save(folder, weights, [], [], *rest, safe_serialization=False)
-        save(folder, weights, tool._optimizers, tool._schedulers, *rest)
+        save, rest = checkpointing.save_accelerator_state, (0, tool.step, tool.scaler)
+        save(folder, weights, [], [], [], *rest, safe_serialization=False)
+        save(folder, weights, tool._optimizers, tool._schedulers, [], *rest)
         for at, each in enumerate(tool._custom_objects):
             if each is not tool._progress:
                 checkpointing.save_custom_state(each, folder, at)

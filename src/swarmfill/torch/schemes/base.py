@@ -18,6 +18,7 @@ from swarmfill.ops.notes import Note
 from swarmfill.torch.member import Standby, Training, Worker
 from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
+from swarmfill.torch.state.sharding import require_no_unseen_ddp
 from swarmfill.updates.gradients import require_room
 from swarmfill.worker import api
 from swarmfill.worker.joining.preparation import own_port
@@ -38,7 +39,7 @@ class Scheme(Training):
 
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
-        self._drop_gradients()
+        self._before_entering()
         if (last := ancestry.recall(self.state)) and not last.is_restored:
             step = self._step_after(last, step)
         enter = self._resuming(config, lambda: self._found(config, size, step), founds_at=step)
@@ -46,13 +47,13 @@ class Scheme(Training):
 
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
         """Overwrites this model with the group's, and returns once this worker is a member."""
-        self._drop_gradients()
+        self._before_entering()
         enter = self._resuming(config, lambda: self._join(config, on_progress), on_progress)
         return ranks.join(self.team, enter, config.reuse_state) if self.team else enter()
 
     def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
         """Like `join`, but stops short of membership. Call `wait` next."""
-        self._drop_gradients()
+        self._before_entering()
         enter = self._resuming(
             config, lambda: self._standby(config, on_progress), on_progress, True
         )
@@ -90,6 +91,11 @@ class Scheme(Training):
     def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
         """The group's step at which to found again, given the program's `step`."""
         return step
+
+    def _before_entering(self) -> None:
+        if not self.team:  # The wrapper may have been made after this adapter.
+            require_no_unseen_ddp(self._model)
+        self._drop_gradients()
 
     def _drop_gradients(self) -> None:
         """Clears the gradients that an earlier worker left, since their batch is handed out

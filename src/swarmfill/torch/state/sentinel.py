@@ -25,10 +25,13 @@ class Sentinel:
     """
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
-        params = [t for t in tensors if t.requires_grad and t.is_cpu and t.itemsize > 1]
+        on_cpu = [t for t in tensors if t.is_cpu and t.itemsize > 1]
+        params = [t for t in on_cpu if t.requires_grad]
+        # A loop may merge an adapter into these.
+        frozen = [t for t in on_cpu if not t.requires_grad and type(t) is torch.nn.Parameter]
         places = {at * (len(params) - 1) // (_PARAMS - 1) for at in range(_PARAMS)}
         self._all = params
-        self._dense = [param for param in params if param.is_contiguous()]
+        self._dense = [param for param in (*params, *frozen) if param.is_contiguous()]
         self._params = [params[at] for at in places if params and params[at].numel()]
         self._params += [param for param in params if not param.is_contiguous()]
         self._sample = self._take()

@@ -21,6 +21,8 @@ from swarmfill.updates.results import Update
 _SAFE_SCALE, _RECENT_STEPS = 1e36, 64
 _FLAG_SCALE = 2.0**-20
 """This is small, so that no flag is mistaken for a gradient's largest value."""
+_HEADER_SCALE = 2.0**-30
+"""Likewise for a dense gradient's loss, flags and counts. A power of two rounds nothing."""
 _LOSS = struct.Struct("<xddI")
 """The weighted loss, its weight, and which padding rows had no gradient.
 
@@ -37,6 +39,7 @@ class Dense:
         return vector.nbytes
 
     def encode(self, vector: Vector) -> np.ndarray:
+        vector.header *= _HEADER_SCALE
         return vector.whole()
 
     def note(self, vector: Vector, weight: float) -> bytes:
@@ -50,6 +53,10 @@ class Dense:
     def decode(self, update: Update, vector: Vector, only: Sequence[int] | None = None) -> bool:
         """Whether the whole mean is finite. Parameters outside `only` may be left out."""
         return vector.take_mean(update, only)
+
+    def counts_in(self, update: Update, vector: Vector) -> np.ndarray:
+        """The loss is a ratio and a flag is zero or not, so only these need their scale back."""
+        return np.asarray(vector.sums_in(update) / _HEADER_SCALE)
 
     def settle(self, applied: bool | None, clipping: float = 1.0) -> None:
         """Records whether the last encoded gradient was applied, and at what scale.

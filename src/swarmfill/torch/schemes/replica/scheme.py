@@ -281,7 +281,7 @@ class Replica(Scheme):
         if not finite:
             self._skipped.add(update.step)
         elif not empty:
-            self._counts.hand_out(vector.sums_in(update))
+            self._counts.hand_out(self._compression.counts_in(update, vector))
             self._wake_sleepers()
             with self.division.stepping(update, vector.hand_out(only)):
                 self._step_optimizers(self.counted(update.step))
