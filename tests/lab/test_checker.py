@@ -275,7 +275,7 @@ def test_stopping_for_want_of_a_sound_majority_is_right(story, corrupt, expected
     assert broken(story) == expected
 
 
-def gather(story, folder):
+def gather(story, folder, *options):
     """As from separate machines: one clock is ahead, one file is lost and one is cut short."""
     for history in story.end().histories:
         for record in history.records:
@@ -283,8 +283,20 @@ def gather(story, folder):
         text = msgspec.json.Encoder().encode_lines(history.records)
         (folder / history.host).write_bytes(text[:-700] if history.host == "w1" else text)
     return CliRunner().invoke(
-        main, ["lab", "check", *(str(folder / x) for x in ("w0", "w1", "j0"))]
+        main, ["lab", "check", *options, *(str(folder / x) for x in ("w0", "w1", "j0"))]
     )
+
+
+LENIENT = pytest.mark.xfail(
+    reason="journal/bugs/judges-excuse-too-much.md", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("options", [["--strict"], pytest.param([], marks=LENIENT)], ids=str)
+def test_a_strict_check_fails_if_something_is_unjudged(story, tmp_path, options):
+    story.join()
+    story.train(4)
+    assert gather(story, tmp_path, *options).exit_code == 3
 
 
 def test_check_accepts_skewed_missing_and_torn_histories(story, tmp_path):

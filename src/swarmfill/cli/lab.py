@@ -35,6 +35,9 @@ def _writable(ctx: click.Context, param: click.Parameter, path: Path | None) -> 
 json_option = click.option(
     "--json", "json_path", type=FILE, callback=_writable, help="Write the report to this file."
 )
+strict_option = click.option(
+    "--strict", is_flag=True, help="Exit 3 if no promise is broken, but a check could not be made."
+)
 
 
 @click.group(cls=LazyGroup, table=COMMANDS)
@@ -45,6 +48,7 @@ def lab() -> None:
 @lab.command()
 @click.argument("scenario_path", metavar="SCENARIO", type=click.Path(path_type=Path))
 @json_option
+@strict_option
 @click.option(
     "--keep",
     type=click.Path(file_okay=False, path_type=Path),
@@ -72,6 +76,7 @@ def lab() -> None:
 def run(
     scenario_path: Path,
     json_path: Path | None,
+    strict: bool,
     keep: Path | None,
     congestion: str | None,
     hosts: str,
@@ -99,13 +104,14 @@ def run(
         hosts=hosts,
         prepare_ms=prepare_ms,
     )
-    _judge(play(loaded, options), json_path)
+    _judge(play(loaded, options), json_path, strict)
 
 
 @lab.command()
 @click.argument("paths", metavar="HISTORY...", nargs=-1, required=True, type=FILE)
 @json_option
-def check(paths: tuple[Path, ...], json_path: Path | None) -> None:
+@strict_option
+def check(paths: tuple[Path, ...], json_path: Path | None, strict: bool) -> None:
     """Check the promises on histories that `lab worker` wrote on separate machines.
 
     Exits 0 if none is broken, 1 if one is, and 2 for a history that cannot be read.
@@ -114,7 +120,8 @@ def check(paths: tuple[Path, ...], json_path: Path | None) -> None:
     from swarmfill.lab.run import Run
 
     distinct = dict.fromkeys(path.resolve() for path in paths)
-    _judge(Run.gathered([each for path in distinct for each in history.read(path)]), json_path)
+    gathered = Run.gathered([each for path in distinct for each in history.read(path)])
+    _judge(gathered, json_path, strict)
 
 
 @lab.command()
@@ -140,20 +147,20 @@ def report(report_path: Path, output: Path | None) -> None:
     click.echo(output)
 
 
-def conclude(result: Report, json_path: Path | None) -> None:
+def conclude(result: Report, json_path: Path | None, strict: bool = False) -> None:
     from swarmfill.lab.report import encode
 
     if json_path:
         json_path.write_bytes(encode(result))
-    raise click.exceptions.Exit(1 if result.violations else 0)
+    raise click.exceptions.Exit(1 if result.violations else 3 if strict and result.unjudged else 0)
 
 
-def _judge(finished: Run, json_path: Path | None) -> None:
+def _judge(finished: Run, json_path: Path | None, strict: bool) -> None:
     from swarmfill.lab.report import report_of
     from swarmfill.lab.summary import summary
 
     result = report_of(finished)
     try:
-        conclude(result, json_path)
+        conclude(result, json_path, strict)
     finally:  # After the file is written, since whoever reads the output may have gone.
         click.echo(summary(result))
