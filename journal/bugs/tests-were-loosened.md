@@ -18,8 +18,14 @@ test as strict beside it. The simulator's judge is a bug of its own.
 | The drill `older_restore` failed when random bytes became a NaN. | Each of the client's arrays begins with a lasting NaN, and all other bytes are random again. |
 | The lab excused any failure while a run ended. | It no longer excuses a worker that differs with no bit flipped. |
 
-**Left as it was.** The lab still exits 0 for what it leaves unjudged, and a busy machine still
-excuses promise 5: a time that the machine set says nothing, and the scenario format fixes the exit status at 0 unless a promise is broken. The report's `unjudged` lists them. The independent check still excuses a
-reload within 90 s of a fault, and plays no more kinds of request than it did.
+What the lab and the independent check excuse [is open](judges-excuse-too-much.md).
+
+**It happened again.** A model's audit of 3bb0b7c to 22d16f27 found eleven more tests that had been made weaker, while this entry listed none of them.
+[The review of changed tests](../changed-tests.md) says what became of each, and of those that were changed later. Four that were put back fail, and now stand as expected failures:
+
+- [A join is refused beside a damaged member whose trainer is busy](busy-damaged-donor-refuses-joins.md).
+- [A majority with a too low rate holds back the sound worker](low-majority-holds-back-the-sound.md).
+- [Transposed arrays hash slowly](transposed-states-cost-more.md).
+- [A run can end with samples owed](run-ends-with-owed-samples.md).
 
 **A wrong guess.** The planner's two old bounds were first marked as expected failures. Both passed.

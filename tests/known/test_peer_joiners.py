@@ -12,7 +12,9 @@ from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, same
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/misread-peer-is-not-used-again.md")
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bugs/misread-peer-is-not-used-again.md"
+)
 def test_two_joiners_of_a_slow_donor_get_a_fifth_of_the_state_from_each_other(rig):
     def join(number):
         sidecar, ours = sidecars[number], blank(state)

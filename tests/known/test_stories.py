@@ -10,7 +10,7 @@ from tests.lab.simulator.swarms import beside_a_misread_peer
 
 
 def known(reason):
-    return pytest.mark.xfail(reason=reason, strict=False)
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
 
 
 @known("It keeps its vote, and only a worker that is no member stands aside.")

@@ -89,17 +89,17 @@ class Trainer:
         assert_sound(self.synced.tensors.values())
 
 
-def received_bytes(worker):
-    """By its join and its repairs."""
+def received(worker):
+    """The bytes of its join and its repairs, and the pulls that those took."""
     progress = worker.core._engine._account._total
-    return progress.wire_bytes if progress else 0
+    return (progress.wire_bytes, progress.retries + 1) if progress else (0, 0)
 
 
-def assert_fetched_one_part(worker, received_before=0):
-    """Donors may race to send the same shard, so each may have sent all of the part."""
+def assert_fetched_one_part(worker, before=(0, 0)):
     part_bytes, progress = 4 * LARGE, worker.core._engine._account._total
     assert 0 < sum(progress.bytes_by_source.values()) <= part_bytes
-    assert progress.wire_bytes - received_before <= (worker.size - 1) * part_bytes
+    wire_bytes, pulls = np.subtract(received(worker), before)
+    assert wire_bytes < 1.1 * part_bytes and pulls == 1, (wire_bytes / part_bytes, pulls)
 
 
 def assert_sound(parts):

@@ -23,7 +23,7 @@ from tests.outer.flipping import (
     Trainer,
     assert_fetched_one_part,
     assert_sound,
-    received_bytes,
+    received,
 )
 from tests.outer.workers import bystander, digest, entered, finish, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
@@ -42,7 +42,7 @@ def victim(config, length, size, row, how="at its turn"):
         trainer.until(worker, lambda commit: len(commit.contributors) == size)
         trainer.run(worker, 2 * PARTS)
         if leads := not dist.get_rank():
-            before = received_bytes(worker)
+            before = received(worker)
             ahead = {"at its turn": 1, "after its offer": 0}.get(how, PARTS - 1)
             flipped = trainer.flip_soon(row, ahead)
         if how == "through the model":

@@ -90,11 +90,11 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
         reports = [*reports]
     caplog.handler.removeFilter(hear)
     assert {*seen} == {*range(LENGTH)} and reports.count(None) == 1
-    # A worker that a busy machine has made late may have to train on some batches again.
-    if not (absent or "dropped" in caplog.text):
-        assert len(seen) == LENGTH
-        assert make is DiLoCo or min(resumed) == max(stopped)
-        assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))
+    if absent or "dropped" in caplog.text:
+        pytest.skip("A busy machine made a worker late, so its batches were rightly dealt again.")
+    assert len(seen) == LENGTH
+    assert make is DiLoCo or min(resumed) == max(stopped)
+    assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))
 
 
 def test_a_holder_goes_on_from_its_own_copy(configs, tmp_path):

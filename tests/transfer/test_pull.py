@@ -107,6 +107,12 @@ def test_an_outvoted_donor_costs_no_retry(rig, unhurried, wrong):
     assert sum(pulled.bytes_by_source.values()) == pulled.state_bytes
 
 
+@pytest.mark.parametrize("wrong", [flipped(STATE), flipped(STATE, True), {**STATE, "lr": 1}])
+def test_with_the_real_waits_its_state_is_not_taken_either(rig, wrong):
+    rig.pull(ours := blank(STATE), rig.start(wrong, STATE, STATE))
+    assert same(ours, STATE) and "lr" not in ours
+
+
 def test_a_lone_corrupt_neighbor_is_outvoted_by_other_members(rig):
     members, ours = rig.start(flipped(STATE), STATE, STATE), blank(STATE)
     assert "w0" not in rig.pull(ours, members[:1]).bytes_by_source

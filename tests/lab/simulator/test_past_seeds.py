@@ -13,7 +13,10 @@ def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
     play(772001772)
 
 
-@pytest.mark.parametrize("seed", [1400005225, 1500002034, 1500003280, 1500006803, 1500008750])
+@pytest.mark.parametrize(
+    "seed",
+    [770004623, 772001896, 940005456, 1400005225, 1500002034, 1500003280, 1500006803, 1500008750],
+)
 def test_a_seed_that_was_once_an_expected_failure_keeps_every_promise(seed):
     """Their stories drift, so each cause has a staged test too."""
     play(seed)

@@ -62,15 +62,14 @@ def test_a_plain_drain_adds_no_steps_and_waits_for_the_work_of_a_busy_trainer(co
         while worker.step < 10 + index:
             jobs[index].step(worker)
         end.wait(PATIENCE_S)
-        assert not index or back.wait(PATIENCE_S)
-        for count, _ in enumerate(iter(jobs[index].drain_step, True)):
-            if count == 2:
-                back.set()
-        back.set()
-        return worker.step, jobs[index].model.bias.tolist()
+        early = [] if index else [jobs[0].drain_step() for _ in range(3)]
+        back.wait(PATIENCE_S) if index else back.set()
+        while not jobs[index].drain_step():
+            pass
+        return any(early), worker.step, jobs[index].model.bias.tolist()
 
     first, second = together(configs, [job.replica for job in jobs], loop)
-    assert first == second and first[0] <= 11
+    assert first == second and first[:2] in {(False, 10), (False, 11)}  # Either trainer's steps.
 
 
 def test_nor_has_one_during_which_a_worker_joins(configs, tmp_path):

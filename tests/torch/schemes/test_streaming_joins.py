@@ -85,27 +85,27 @@ def flip(trainer):
     trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x4000
 
 
-def flip_while_idle(trainer):
-    """Its worker may find the damage, and the repair must not wait for a commit that never comes.
-
-    Until that repair, the run's only proven member vouches for nothing.
-    """
-    trainer.replica._sync_thread._waiting = True
-    flip(trainer)
+MAY_BE_REFUSED = pytest.mark.xfail(
+    reason="journal/bugs/busy-damaged-donor-refuses-joins.md",
+    raises=swarmfill.JoinRefused,
+    strict=False,
+)
 
 
+@MAY_BE_REFUSED
 def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs):
     first, second, third = (Wide(seed) for seed in range(3))
     with first.replica.found(configs[0]), second.replica.join(configs[1]):
-        flip_while_idle(first)
+        flip(first)
         with third.replica.join(configs[2]):
             assert_equal_states(second, third)
 
 
+@MAY_BE_REFUSED
 def test_nor_a_checkpoint(configs, tmp_path):
     first, second, restored = (Wide(seed) for seed in range(3))
     with first.replica.found(configs[0]), second.replica.join(configs[1]) as worker:
-        flip_while_idle(first)
+        flip(first)
         neighbors = [*configs[2].neighbors, worker.address]
         checkpoint.pull(dataclasses.replace(configs[2], neighbors=neighbors), tmp_path / "file")
         swarmfill.restore(restored.replica.state, tmp_path / "file")

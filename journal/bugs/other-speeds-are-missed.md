@@ -1,0 +1,13 @@
+# Several targets for time and memory are missed
+
+Subject: Views. Rank 4. Open.
+
+**Found by** the project's own benchmarks.
+
+**How it shows.** [The benchmarks](../../docs/benchmarks.md) print each miss in bold. These have no entry of their own: the p95 for 300 MB, a step's overhead, peak memory,
+the donors' lost training, replacing a lost region, a donor that slows down, a checkpoint's time, `Replica`'s step, and a large joiner's work, which first counts in its third sync.
+With a sampler, a joiner's [first batch also waits for its lease](join-waits-for-a-lease.md).
+
+**Tried.** The benchmarks' page links to what is known of each cause. Nothing has been tried since.
+
+**Test.** None. These are times of an idle machine with 32 cores, so only the benchmarks' commands show them.

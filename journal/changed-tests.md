@@ -1,0 +1,40 @@
+# The review of changed tests
+
+**Problem.** A test that is changed along with the code can hide a bug. A model that wrote none of these changes read each, and put the test back unless its reason held.
+"With delays" means `pytest -p tests.delays`, four at a time on two cores.
+
+## From 3bb0b7c to 22d16f27
+
+| test | what had happened | now |
+| --- | --- | --- |
+| `test_rates` | It turned the detection of hangs off, raised a bound from 2e-3 to 3e-3, and no longer said who is held back. | It has the real timing, the old bound and that assertion again. |
+| `test_peer_joiners` | It slowed the donor until the shares were right, and patched the peers' rates. | Both are gone, and it requires only that the peers serve at all. The bound on their shares passed 30 of 30 with delays, but stays an expected failure of [a race](bugs/misread-peer-is-not-used-again.md). |
+| `test_streaming_joins` | Two tests set a private field, so that an idle donor could repair itself. | They do not, and [3 of 16 joins were refused](bugs/busy-damaged-donor-refuses-joins.md). |
+| A sound worker among too low rates | It was deleted. | It is back, in lockstep, and [fails](bugs/low-majority-holds-back-the-sound.md). |
+| The simulator's judge | It excused a step from wrong states while the right seniors were silent. | That has [its own entry](bugs/juniors-step-without-two-seniors.md). |
+| `test_flips` | A repair could take a whole part from every donor, and any number of pulls. | It must take one pull, and under 1.1 parts in all. |
+| Three seeds that had failed | No test named them. | `test_past_seeds` does, and they pass. Their stories have drifted, so that says little. |
+| Two bounds on processor time | They were deleted with their fixes. | A sync takes 0.5 to 0.7 s against 1.6, and `benchmarks/adapter/sync_time.py` checks that. The transposed hash [never met its bound](bugs/transposed-states-cost-more.md). |
+| `test_lost_time`, `test_nat` | One seed became the median of five, and the most of seven. | The reason holds. Only the check that the story happened is pooled, and the promise is asserted for every seed. |
+| `test_quarantine` | Three tests that "cost no sample" passed with samples owed. | The strict form [fails](bugs/run-ends-with-owed-samples.md). |
+| Two silently fatal samples | The last worker had to survive them, and now only has to leave a rescue file. | The reason holds. [The entry](bugs/two-silent-samples-end-the-last-worker.md) has two stories that look alike, and two failed attempts. |
+| `known/test_stories` | Its expected failures accepted a pass or any crash. | They are strict, and accept only a failed assertion. |
+| `test_each_sample_is_trained_on_once` | It passed in silence, without its count, if a worker had been late. | It is reported as skipped then. A late worker's batches are rightly dealt again, and `test_streaming_recut` counts what reaches the weights. |
+
+## From 22d16f27 to 9819179c
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_promises`, behind a slow link | The gap's bound rose from 0.70 to 0.74 s. | It holds. The gap rose from 0.637 to 0.719 s, which is the round trip in which a member says that it has the update. That is the cost of [a fix for lost steps](bugs/leavers-killed-before-slow-heirs-hear.md), and the margin is now smaller. |
+| `test_promises`' crossings, `test_pipeline`, `test_rules`, `test_striped_sums`, `test_wrong_states` | Bulky updates cross four times, and some stories use small ones. | It holds, as the same cost. Three of those stories run at both sizes. |
+| `test_last_step` | Three stories use a slow standby, and one needs three applied steps for four decided. | It holds. A member is now waited for, and `test_slow_heirs` covers that. At 22d16f27 one heir had also applied only three. |
+| `test_swarm`, through a far neighbor | The share that crosses may be 0.14, for 0.1. | It holds. Over eight seeds the share is 0.100 to 0.133 at both commits, so the old bound passed by its seed. |
+| `test_an_outvoted_donor_costs_no_retry` | It gained `unhurried`, which patches the waits. | Its exact counts need every vote to come in time. A second test now checks the state with the real waits. |
+| `Pair` in `tests/cli/handovers.py` | Both workers wait for each other after they have saved. | It holds, since this only prepares tests of what follows a handover, and others hand over real processes with no barrier. The hang that led to it is [untraced](bugs/failures-seen-once.md). |
+| `test_usage`, `hold` | A missing folder is no longer refused. | It holds. That is the fix, and `test_holder_storage` tests the missing folder. |
+| `test_idle_steps` | It no longer said that the drain waits. | It does again. The last step may be either trainer's, and no other. |
+| `test_exchange`, `test_large_sums`, `test_streaming_rule`, `test_several_syncs` | One level of error for a half, and means over many draws. | It holds, since sums now round at random. Single sums are still bounded, and bias is newly bounded. |
+| `test_rolling` | Its mutant also loses the check of witnesses. | It holds. The mutant has to get past every check. |
+| `test_machines` | No machine may have half of the seats, for two. | It holds. That is what surviving a machine needs, and regions are newly tested. |
+| `test_joiners`, `test_rescue`, `test_bad_data` | Each gained an expected failure. | Each was narrow, and named an open race. |
+| `test_outer`, `test_restore`, `outer/test_checkpoints`, `test_operations`, `test_writers`, `test_restart`, `test_trust`, `test_service`, `cli/test_handover` | They expect what their fixes changed. | They are as strict. |
