@@ -14,6 +14,6 @@ Subject: States. Rank 1. Fixed.
 
 **Fix.** A standby saves what it serves. A member reads its seeded state again when its own thread saves. A pull, a standby or a holder that finds the same step and root in the current checkpoint takes over that file's seeded state. Neither of the last two happens if that would add NaN or infinity.
 
-Recording the age of the seeded state and ranking by it was considered. It changes the format, and would put a second copy of the whole state beside the first whenever a holder saves a member's step. Without it, a standby that begins its save before a member's has ended can still win, with values that are up to 10 s old.
+That left a race, in which a standby began its save before a member's had ended. So the header also says `second_hand`, and such a file goes beside a member's of the same step if their seeded states differ. Ranking alone would have put a second copy of the whole state there whenever a holder saved a member's step.
 
 **Tests.** `tests/worker/test_saved_seeded.py`

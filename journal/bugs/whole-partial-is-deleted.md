@@ -8,9 +8,8 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** Of dead writers' whole drafts, only those of saves got a name, since a pull's may be a mere copy of `FILE`.
 
-**Fix.** A pull's gets one too, unless another file holds the same. The next pull [writes into it only if there is no room](next-pull-destroys-a-whole-draft.md), and a save that is short of room
-still deletes it, so the error says to rename it first. To keep it then lost: with room for two checkpoints, one pull that was
-killed during its sync would stop all later ones.
+**Fix.** A pull's gets one too, unless another file holds the same. With room for two checkpoints, one pull that was
+killed during its sync would then stop all later ones, so there [the draft becomes the checkpoint](whole-draft-goes-with-room-for-two.md).
 
 **Cost.** The save that finds such a draft reads it once.
 

@@ -27,8 +27,11 @@ def run(tmp_path):
         yield Run(tmp_path, stack)
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypatch, has_room):
+@pytest.mark.parametrize(("has_room", "is_late"), [(True, False), (False, False), (True, True)])
+def test_a_holder_keeps_up_while_its_bucket_takes_no_data(
+    run, bucket, monkeypatch, has_room, is_late
+):
+    """If the holder's thread `is_late`, a save that does not wait for it comes first."""
     if not has_room:
         monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 62)
     monkeypatch.setattr(upload, "REQUESTS", 2)  # The state is then larger than a writer's buffers.
@@ -40,7 +43,9 @@ def test_a_holder_keeps_up_while_its_bucket_takes_no_data(run, bucket, monkeypat
             stalled.set()
             back.wait()
 
-    bucket.proxy.meddle = stall
+    bucket.proxy.meddle, follow = stall, Holder._follow
+    if is_late:
+        monkeypatch.setattr(Holder, "_follow", lambda holder: (stalled.wait(5), follow(holder)))
     with Holder(run.config("h0", "w0")) as holder, ThreadPoolExecutor() as pool:
         saved = pool.submit(holder.save, bucket.url)
         try:

@@ -10,6 +10,9 @@ from click.testing import CliRunner
 import swarmfill
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
+from swarmfill.net.credentials import Credentials
+from swarmfill.state.tree import Tree
+from swarmfill.worker.saving.saver import Saver
 from tests.transfer.streams import wait_until
 
 
@@ -69,3 +72,12 @@ def test_a_standby_saves_a_members_seeded_state_and_replaces_no_later_one(keys, 
                 spare.interrupt()
         finally:
             stop.set()
+
+
+def test_a_standby_that_began_its_save_first_replaces_no_members_seeded_state(keys, tmp_path):
+    path = tmp_path / "saved.safetensors"
+    with swarmfill.found(*terms(keys["a"]), seeded={"batches": 7}) as member:
+        spare = Saver(Credentials.load(keys["spare"]), "step", lambda: member._engine.life.run)
+        spare.publish(0, Tree(terms(keys["spare"])[0], {"batches": 3}).capture())
+        beside = spare.save(path, on_piece=lambda: member.save(path))
+    assert (saved(path), saved(beside)) == (7, 3)

@@ -86,6 +86,8 @@ class Contents:
     """When the file was written, by its file system's clock, or 0. A copy's own date is later."""
     doubted: bool = False
     """Its writer knew a reason why it must not become the current checkpoint."""
+    second_hand: bool = False
+    """Its seeded state is not a member's own of this step, and may be older."""
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -111,6 +113,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     descent: str | msgspec.UnsetType = msgspec.UNSET
     written_ms: str | msgspec.UnsetType = msgspec.UNSET
     doubted: str | msgspec.UnsetType = msgspec.UNSET
+    second_hand: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -187,6 +190,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         msgspec.json.encode(descent).decode() if descent != Descent() else msgspec.UNSET,
         str(contents.written_ms) if contents.written_ms else msgspec.UNSET,
         "1" if contents.doubted else msgspec.UNSET,
+        "1" if contents.second_hand else msgspec.UNSET,
     )
 
 
@@ -298,6 +302,7 @@ def contents_of(metadata: Metadata) -> Contents:
         msgspec.json.decode(metadata.descent or "{}", type=Descent),
         max(int(metadata.written_ms or 0), 0),
         bool(metadata.doubted),
+        bool(metadata.second_hand),
     )
 
 

@@ -162,6 +162,8 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
         reason = f"it holds a later step, {theirs.step}, of {whose} run"
     elif theirs.step == ours.step and theirs.root != ours.root and old.confirmed > new.confirmed:
         reason = "it holds other bytes for the same step, and more workers vouched for those"
+    elif _is_staler(new, old):
+        reason = "it holds the same step, with the seeded state that a member had at that step"
     elif is_same(new, old) and not succeeds(theirs, ours):
         reason = ""
     elif _has_changed(new, old) and not old.spoiled(new, Worst.NAN):
@@ -173,6 +175,12 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
     else:
         reason = doubt
     return reason
+
+
+def _is_staler(new: Checkpoint, old: Checkpoint) -> bool:
+    ours, theirs = new.contents, old.contents
+    is_twin = ours.run == theirs.run and is_same(new, old) and ours.second_hand > theirs.second_hand
+    return is_twin and ours.description.seeded != theirs.description.seeded and not old.spoiled(new)
 
 
 def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:

@@ -1,4 +1,4 @@
-"""Which seeded state a checkpoint gets. The root does not cover it, so ranking cannot choose."""
+"""Which seeded state a checkpoint gets. The root does not cover it."""
 
 from __future__ import annotations
 
@@ -21,11 +21,13 @@ def preferring(contents: Contents, seeded: bytes) -> Contents:
 def second_hand(contents: Contents, last: Contents | None) -> Contents:
     """For a pull or a standby's save, whose seeded state may be older than its step.
 
-    A member may have saved that very state with its own.
+    A member may have saved that very state with its own. If one does so later, the ranking sees the
+    mark that this leaves.
     """
     if last and (last.step, last.root) == (contents.step, contents.root):
-        return preferring(contents, last.description.seeded)
-    return contents
+        taken = preferring(contents, last.description.seeded)
+        return dataclasses.replace(taken, second_hand=last.second_hand)
+    return dataclasses.replace(contents, second_hand=True)
 
 
 def _worst(seeded: bytes) -> finite.Worst:

@@ -45,6 +45,9 @@ class Holder:
         resuming.enter(config, resuming.Ways(*ways))
         self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
         self._thread.start()
+        # Only a standby's save lets updates pass, and `hold` saves at once.
+        while self._thread.is_alive() and not self._engine.life.standing_by:
+            self._thread.join(_STEP_LOOK_S)
 
     def _enter(self, copies: list[Location], config: Config) -> None:
         self.state, reuses = HeldState(_describe(config)), False
