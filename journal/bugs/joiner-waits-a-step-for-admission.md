@@ -1,6 +1,6 @@
-# One of several joiners pulls twice, and is admitted a step late
+# One of several joiners pulled twice, and was admitted a step late
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** the simulator: `swarmfill lab simulate --seed 770001725 --trace` says "promise 5: w7 took 3.60 s to join". The limit is
 3.56 s. There is no fault, a step and a transfer each take 1.5 s, and seven workers join within about 2 s.
@@ -12,7 +12,8 @@ for which the donors then have no room left. At 6.91 s w7 gives up with "no live
 Seed 930025473 is like it, with steps of 0.4 s. One of three joiners is 80 ms from its donors, and begins again twice before its first byte: "no member can describe step 2", and then
 "no live donor holds all of step 5". It takes 3.65 s.
 
-**Tried.** Nothing. The retry is right, and it is 0.04 s over the limit. Both seeds pass at 08635c8, but their stories have changed, so that shows no fix.
-Only a state without parts is pulled at one step, so a streaming run never meets it.
+A donor that had refused its stripe was never asked for it again, although its room came free at once. The next attempt could fail in the same way.
 
-**Test.** `tests/lab/simulator/test_past_seeds.py::test_a_join_among_several_is_quick_although_steps_are_slow` passes, and both seeds also pass without the later kinds of draw. No known seed fails. The entry stays open because no change was aimed at its cause.
+**Fix.** Such a donor is asked once more, as soon as it announces the room. With one forced refusal, six simulated joins took 1.6 to 2.3 s, and 3.3 to 5.2 s before. A joiner still waits if the room stays taken. Only a state without parts is pulled at one step, so a streaming run never meets this.
+
+**Test.** `tests/lab/simulator/test_tight_pools.py::test_a_donors_passing_lack_of_room_costs_no_second_pull`. It forces the refusal. The two seeds' stories have changed, and none of 54 staged crowds of two to seven joiners met the race.

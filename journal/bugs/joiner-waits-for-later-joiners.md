@@ -4,10 +4,10 @@ Subject: States. Rank 4. Open.
 
 **Found by.** The simulator's seed 1500014832, at 22d16f27.
 
-**How it showed.** A join took 3.97 s on healthy links, where the judge allows 3.56.
+**How it showed.** A join took 4.0 s on healthy links, where the judge allows 3.56.
 
-**Cause.** Joiners that are near each other divide the parts between them. The first had all but two parts after 1.8 s. Those had meanwhile been given to two joiners that began 0.9 and 2 s later, and it waited for them while its own links to the members were idle.
+**Cause.** Joiners that are near each other divide the parts between them. The first had begun to fetch its last two parts when a later joiner claimed them. It took that for a takeover by an idle peer, and gave them up, which cost 0.7 s. Its order to that peer then waited 0.8 s for an answer, probably since a third joiner had filled the peer's pool. Meanwhile its own links to the members were idle.
 
-**Tried.** Nothing yet.
+**Tried.** Never yielding to a late claim. The join then took 3.65 s, which is still too long, and a part that a peer takes over would cross a shared link twice. It was not kept.
 
 **Tests.** `tests/known/test_states.py::test_a_joiner_is_not_slowed_by_those_that_come_after_it`

@@ -122,7 +122,16 @@ class Flow:
         if self.young:
             return self.rate
         rising = meter.ramping and not (self._full or self.delay_s)
-        return max(self.rate * (1 + rising), meter.mean(min(max(meter.busy_s, SAMPLE_S), 1.0)))
+        return max(self.rate * (1 + rising), self._mean_rate)
+
+    @property
+    def _mean_rate(self) -> float:
+        return self.meter.mean(min(max(self.meter.busy_s, SAMPLE_S), 1.0))
+
+    def overlook_dip(self) -> None:
+        """For an idle sender, which is measured again only if its rate earns it more work."""
+        if not self.young:
+            self.rate = max(self.rate, min(self._mean_rate, self._intake.ceiling))
 
     def expect(self, now: float) -> None:
         """An idle sender is given work."""

@@ -252,3 +252,7 @@ def test_a_crowd_is_sent_nothing_for_the_orders_that_it_gave_before_it_met(monke
 
 def test_a_joiner_with_no_part_left_to_order_asks_for_no_room():
     story.play(1300016586)
+
+
+def test_a_peer_that_once_measured_as_very_slow_is_used_again(monkeypatch):
+    assert beside_a_misread_peer(monkeypatch).crossings < 0.5

@@ -136,9 +136,11 @@ class Cover:
         reason = _shortage(choice.shape, len(wanted), most, needed)
         if not roster.is_exhausted(now):
             return Wait(reason, max(self.patience_s, FIRST_ANSWER_S))
-        enough_known = needed <= len(roster.members) > len(wanted)
+        # Other joiners lack the same room, so it is no use to wait for them.
+        known = [each for each in roster.members.values() if each.whole or not each.peer]
+        enough_known = needed <= len(known) > len(wanted)
         if not (roster.terms.salvage or self.compares):
-            unheard = any(not (each.opened or each.failure) for each in roster.members.values())
+            unheard = any(not (each.opened or each.failure) for each in known)
             patience_s = self.patience_s * (enough_known or unheard)
             # A group that has shrunk could otherwise never grow back, or repair a member.
             if not (roster.terms.address and most and waited_s >= patience_s):

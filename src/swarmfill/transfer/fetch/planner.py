@@ -38,6 +38,8 @@ _LAG_S = 3.0
 _PRICE, _WASTE = 4, 0.025
 """A second copy of a shard must save `_PRICE` times as long as its bytes take. Once `_WASTE` of the
 state has come twice, it must also halve the wait."""
+_SECOND_TRY_S = 0.05
+"""A donor that refuses its stripe is asked once more, since its room may be about to come free."""
 _RAMP_RTTS, _RAMP_S = 9, 1.0
 """A far donor must have so many round trips, and seconds, left to be tried on a full link."""
 
@@ -63,6 +65,7 @@ class Planner:
         self._slow_since, self._seems_slow = math.inf, False
         self._bound = self._kept = False
         self._stripes: dict[str, Sequence[int]] = {}
+        self._second_tries: dict[str, tuple[float, Sequence[int]]] = {}
         self._free = sorted((self._shape.part_group_bytes[each], each) for each in ledger.free)
         self._unassigned: dict[int, Draft] = {}
         """The shards of open drafts that have yet to be assigned to a donor."""
@@ -87,6 +90,7 @@ class Planner:
             (draft, shards), step = donor.asked[ticket], answers[ticket]
             if self._ledger.drafts.get(draft.part_group) is draft and step is None:
                 self._refusals.add((name, draft))
+                self._second_tries.setdefault(name, (self._now + _SECOND_TRY_S, shards))
                 self._unassigned |= dict.fromkeys(donor.drop(shards), draft)
             elif step is not None and not self._ledger.date(draft, step):
                 self._start_again(draft, "a donor gave another step")
@@ -313,6 +317,10 @@ class Planner:
         for draft in self._ledger.drafts.values() if self._kept else ():
             for donor in self.donors.values():
                 donor.hold(draft, self._stripes.get(donor.name, ()))
+                due_at, refused = self._second_tries.get(donor.name, (math.inf, ()))
+                if self._now > due_at and donor.room >= len(refused):
+                    self._second_tries[donor.name] = math.inf, ()
+                    donor.hold(draft, filter(draft.missing.__contains__, refused))
             self._stripes = {}
             for donor in (d for d in self.donors.values() if d.room > 0 and not d.holds):
                 if not donor.partial and self._may_take(donor, draft, min(draft.missing)):

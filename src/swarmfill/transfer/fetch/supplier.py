@@ -207,6 +207,8 @@ class Supplier:
         if self.due_bytes and (was_idle or held):
             flow.expect(now - flow.reading.rtt_s / 2)
         flow.observe(now, offer.reading, self.due_bytes > 0 and not held)
+        if offer.peer and not self.owed_bytes:
+            flow.overlook_dip()
         # The last blocks are often behind a lost packet, which no rate foretells.
         self._due_at = min(self._due_at, now + 1.25 * self.finish_s() + self.wait_s)
         if held or flow.young or not self.queue:

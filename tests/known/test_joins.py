@@ -1,0 +1,37 @@
+"""Open bugs of joins. Each test asserts what should happen."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from swarmfill.lab.simulator.checkpoint import Checkpoint
+from swarmfill.lab.simulator.model import Host
+from swarmfill.state.tree import Tree
+from tests.lab.simulator.staging import tight_group
+
+
+def known(reason, raises=AssertionError):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=raises)
+
+
+@known("The donors' pools stay full until the checkpoint ends.")
+def test_a_join_does_not_wait_for_a_slow_checkpoint():
+    parts = (1 << 18,) * 4
+    world = tight_group(3, sum(parts) * 2 // 5, part_bytes=parts)
+    world.job = dataclasses.replace(world.job, transfer_s=2.0)
+    world.network.uplinks["z"] = 0.01
+    world.fault("the checkpoint", "is slow")
+    Checkpoint(world, "z", ("w1",))
+    world.timeline.run(22)
+    joiner = world.join(Host("j0"))
+    world.timeline.run(20)
+    assert joiner.training
+
+
+@known("The library refers to the state's arrays.", ValueError)
+def test_an_array_of_the_state_can_be_resized_in_place():
+    tree = Tree(state := {"w": np.zeros(8)})
+    tree.prepare()
+    state["w"].resize(16, refcheck=False)
+    assert tree.capture().describe().nbytes == state["w"].nbytes
