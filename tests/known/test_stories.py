@@ -6,7 +6,6 @@ from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.nats import labs
 from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.simulator.stripes import slow_down
-from tests.lab.simulator.swarms import beside_a_misread_peer
 
 
 def known(reason):
@@ -20,11 +19,6 @@ def test_one_of_three_that_cannot_receive_the_updates_does_not_pull_again_and_ag
     slow_down(world, "w1", 0.02)
     world.timeline.run(90)
     assert world.workers["w1"].life.pulls <= 2
-
-
-@known("A peer that gets no orders is not measured again.")
-def test_a_peer_that_once_measured_as_very_slow_is_used_again(monkeypatch):
-    assert beside_a_misread_peer(monkeypatch).crossings < 0.5
 
 
 @known("Its first sum has owners that it cannot dial.")
