@@ -421,3 +421,12 @@ def test_a_worker_that_is_left_alone_confirms_its_own_outsized_offer(
     moved = -groups_weight(replicas[0])[125:, 0] * (2 if scheme == "diloco" else 1)
     due = [1000 if sample in large else 1 for sample in range(125, 160)]
     assert moved.tolist() == pytest.approx(due, rel=0.05)
+
+
+@each_scheme
+def test_a_majority_whose_gradients_are_zero_holds_nobody_back(configs, caplog, lockstep, scheme):
+    def gradient(index, step):
+        return torch.linspace(1, 2, 256).repeat(8, 1) * (index == 0 or step < 8)
+
+    without_a_sampler(configs, scheme, gradient, steps=40)
+    assert not held_back(caplog)

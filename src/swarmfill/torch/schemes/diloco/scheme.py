@@ -191,11 +191,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         assert self._sync_thread
         if self._sync_thread.over:
             return self._finish_step(self._sync_thread, used=False)
-        moves = any(param.grad is not None for param in self._inner.params.values())
         batch = self._borrower.in_hand
         if used := self._step_inner(core, loss, self._idle):
             excuse = self._excuses.of_step(batch, self._inner.gradient_norm())
-            self._moves, self._excuse = self._moves + moves, self._excuse.plus(excuse)
+            self._moves += self._inner.had_gradient()
+            self._excuse = self._excuse.plus(excuse)
             self._weight, self._used = self._weight + weight, self._used + 1
             self._sync_thread.pending = not self.sampler
             if loss is not None and math.isfinite(loss):

@@ -85,7 +85,7 @@ class Inner:
         """Settings that every worker must share, since no join or restore sets a reference."""
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
-        self._norm = 0.0
+        self._norm, self._had_gradient = 0.0, False
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
@@ -110,10 +110,11 @@ class Inner:
         scaler = self.scaler
         gradients = [param.grad for param in self.stepped.values() if param.grad is not None]
         if not gradients:
-            self._norm = 0.0
+            self._norm, self._had_gradient = 0.0, False
             return True
         unscale(scaler, self._optimizers)
         self._norm = norm_of(gradients)
+        self._had_gradient = not self.agree(self._norm == 0)
         if finite := self.agree(math.isfinite(self._norm) or all_finite(gradients)):
             if self._clip_norm:
                 torch.nn.utils.clip_grad_norm_(self.stepped.values(), self._clip_norm)
@@ -134,6 +135,10 @@ class Inner:
     def gradient_norm(self) -> float:
         """Of the last step, before any clipping."""
         return self._norm
+
+    def had_gradient(self) -> bool:
+        """Whether the last step's was not all zeros."""
+        return self._had_gradient
 
     def zero_grad(self) -> None:
         self._watch.take(self.stepped)

@@ -28,7 +28,7 @@ class _SpreadInner:
         self.stepped, self.twins, self.decayed = inner.stepped, inner.twins, inner.decayed
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
-        self.gradient_norm = inner.gradient_norm
+        self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
         self.checksums = inner.checksums
         team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:

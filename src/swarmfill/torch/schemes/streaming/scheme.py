@@ -342,7 +342,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         carried = batch.mask if batch else 0
         if used := self._step_inner(core, loss, self._group_is_idle):
             excuse = self._excuses.of_step(batch, inner.gradient_norm())
-            step = Work(1, weight, int(not idle), excuse)
+            step = Work(1, weight, int(inner.had_gradient()), excuse)
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(step)
         self._trained_to = self.step_of(core) + 1

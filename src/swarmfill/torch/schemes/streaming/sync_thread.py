@@ -442,6 +442,6 @@ class StreamingSyncThread(SyncThread):
 def _with_trainer(entry: Entry, header: Header, due: bool, resting: bool) -> Entry:
     """Adds to the entry's claim what the screening must know about the trainer."""
     offer = entry.claim.offer
-    idle = header.idle and not (offer and offer.steps)
+    idle = not offer.steps if offer else header.idle
     coming = not (due or header.hung or resting)
     return entry._replace(claim=entry.claim._replace(last=resting, idle=idle, coming=coming))
