@@ -14,4 +14,4 @@ ratio of e to the 9th. A batch that others have blamed is no evidence, since it 
 | Forgetting only the likeliest stretch when an outage ends | Over 300 short outages the rest added up, and a batch was blamed. All failures since the batch first failed are now forgotten too. |
 | Treating a `None` as an error | Not built. A program that filters its data so would lose three steps for each such batch. |
 
-[The first few failures](bugs/first-failures-of-an-outage.md) still cannot be told from bad samples.
+[The first few failures](bugs/first-failures-of-an-outage.md) cannot be told from bad samples, so their last try waits for the epoch's end.

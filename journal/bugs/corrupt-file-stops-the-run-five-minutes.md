@@ -32,3 +32,4 @@ A worker waits only if several of 64 random samples fail, so the stretch is some
 puts the whole epoch in the replicated state. It also needs a new kind of note, and a clock that all workers agree on. It was not kept.
 
 **Test.** `tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
+and, as an expected failure, `tests/known/test_outages.py`.

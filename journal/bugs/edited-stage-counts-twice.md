@@ -1,6 +1,6 @@
 # Samples count twice if a program edits its weights between two adapters, beside an unused parameter
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of a new fix, by a model.
 
@@ -8,6 +8,6 @@ Subject: Training. Rank 2. Open.
 
 **Cause.** An unused parameter has the same checksum in the live and the synced weights, which satisfies `stages.take_over`.
 
-**Left to try.** Go only by the parameters in which the two differ.
+**Fix.** Only the parameters in which the two differ say whose weights these are.
 
-**Test.** `tests/known/test_stages_and_optimizers.py::test_edited_weights_are_refused_also_beside_an_unused_parameter`
+**Test.** `tests/torch/schemes/test_stages.py::test_edited_weights_are_refused_also_beside_an_unused_parameter`

@@ -1,6 +1,6 @@
 # The first few failures of a small outage can pass for bad samples
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** the tests of [the pooled test for outages](../outage-test.md), by a model.
 
@@ -8,6 +8,10 @@ Subject: Training. Rank 2. Open.
 
 **Cause.** A few failures beside probes that all load are just what bad samples give.
 
-**Left to try.** Keep the samples that were given up as unreadable in the sampler's state, and try them once more at the end of their epoch. Waiting five minutes for each bad sample would stop ordinary runs.
+**Fix.** An unreadable batch is put aside after its second failure, and has its last try at the end of its epoch, or when 1,024 later ones are aside. That takes no further step and no wait.
+Giving the samples up and retrying them alone was the first idea. One that came back would be a batch of one, on which BatchNorm raises, and `skipped` would have to fall.
 
-**Test.** `tests/known/test_outages.py`
+**Cost.** `skipped` counts an unreadable sample later, and the rest of its batch is trained on later. The sampler's state gains `aside`, and older states open.
+An outage that lasts through that last try [has its own entry](outage-at-an-epochs-end.md).
+
+**Test.** `tests/torch/data/test_outages.py::test_an_outage_that_is_too_small_to_be_seen_costs_no_sample`

@@ -15,6 +15,6 @@ Subject: Training. Rank 1. Fixed.
 **Fix.** A mark excuses an offer only if no unmarked batch in it had a gradient over eight times the marked ones'. The norm was already computed, to find what is not finite.
 A marked batch that comes to the same worker again is believed, since it may be what makes the next gradients large.
 
-A second fault on the very batch that is marked, or one that leaves the gradients alone, still passes up to eight times the mark. The first is exactly what a rare sample looks like.
+A second fault on the very batch that is marked, or one that leaves the gradients alone, still passes up to eight times the mark. The first is [exactly what a rare sample looks like](screening-sees-only-sizes.md).
 
 **Tests.** `tests/torch/schemes/test_excuses.py` and `test_wild_joiners.py`.

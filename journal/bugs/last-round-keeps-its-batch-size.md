@@ -8,3 +8,4 @@ Subject: Training. Rank 4. Limit.
 a sample twice or never in some part. [All other batches are joined](restore-cuts-batches-into-scraps.md), and a drained handover leaves none of these.
 
 **Test.** `tests/data/test_new_settings.py::test_a_new_size_applies_to_the_leased_batches_and_leaves_none_of_one` bounds their number.
+`tests/known/test_training.py` has the expected failure.

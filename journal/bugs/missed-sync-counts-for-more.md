@@ -1,6 +1,6 @@
 # Work counts for more when a worker misses a sync
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 4. Fixed.
 
 **Found by** a test that was put back to its earlier bound and timing.
 
@@ -9,10 +9,9 @@ Subject: Training. Rank 4. Open.
 **Cause.** A sync takes the mean of the offers that it has. If one worker of a pair misses it, the other's counts whole. The missed work goes out later, and counts whole too if that sync has no other offer.
 Each sample still reaches each part once. Among many workers the effect is the share that misses.
 
-**Not tried.** Dividing by the weights of all trainers would remove it, but would slow a group for as long as any trainer hangs, evaluates or is held back.
+**Fix.** A trainer that has unsent work for a part, and no offer ready, declares that work's weight. The sum is divided by that too. One that hangs, pauses for over 2 s or is held back declares none, so it does not slow the group.
 
-**Tests.** The "free" cases of `tests/torch/schemes/test_rates.py::test_optimizers_of_one_name_may_need_very_different_rates` and of
-`test_a_wrong_rate_in_one_group_of_parameters_is_held_back` may fail. With delays and four parts, the first did in 6 of 15 runs.
+**Cost.** Nine bytes in each entry of a header. If the worker dies before it sends that work, the earlier sync was that much shorter. A worker whose whole answer comes too late declares nothing, and is left out of the mean as under `Replica`.
 
-`test_one_workers_wild_offers_are_held_back` also went just past its bound once, under random delays with four parts. That run was not traced, and is
-taken to be this bug. The test now holds the bound in lockstep, and is an expected failure a little past it at the real timing.
+**Tests.** `tests/torch/schemes/test_kept_work.py::test_work_counts_for_no_more_because_another_worker_has_missed_the_sync`. `test_rates.py` holds its bound of twice the rate at the real timing again.
+In 24 runs under random delays, the most was 1.67 times.

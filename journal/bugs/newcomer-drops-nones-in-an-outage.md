@@ -1,6 +1,6 @@
 # A worker that starts in a small outage loses the samples that `collate_fn` drops
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
@@ -8,6 +8,10 @@ Subject: Training. Rank 2. Open.
 
 **Cause.** The group keeps no count of dropped samples, so a newcomer takes the share that it first sees for the usual one.
 
-**Left to try.** Report that count in a note, and keep it in the sampler's state. Taking the usual share to be zero would stop every joiner of a program that filters its data for five minutes.
+**Fix.** A worker's count of reads and failures is seeded state, so a joiner and a restored run start from their donor's. And where under one batch in a hundred holds a `None`, such a batch
+is treated as unreadable: it is [tried again later](first-failures-of-an-outage.md), and what is given up counts in `skipped`.
 
-**Test.** `tests/known/test_outages.py`
+**Cost.** Three steps for each of those batches. A standby fetches its donor's description every 10 s once that count differs from its own, as it does for BatchNorm.
+A worker that has no count to go by [has its own entry](nones-pass-for-a-filter.md).
+
+**Test.** `tests/torch/data/test_outages.py::test_a_joiner_waits_out_a_small_outage_that_collate_fn_hides`

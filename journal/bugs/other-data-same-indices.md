@@ -17,3 +17,4 @@ processes. So it would refuse sound workers, for floats and for integers alike.
 **Why it is a limit.** Plain DDP trains on whatever each rank reads, too. The manual says so under Limits.
 
 **Test.** `tests/torch/test_limits.py::test_a_worker_with_other_samples_under_the_same_indices_trains_on_them` and `test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.
+`tests/known/test_training.py` has the expected failure.

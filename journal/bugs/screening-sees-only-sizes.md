@@ -1,6 +1,6 @@
 # A moderate fault passes the screening, and without a sampler a rare sample is clipped
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 **Found by** a reading of the project's own record, by a model.
 
@@ -9,6 +9,19 @@ Without a sampler, a sound offer over that size is clipped, and the rest of it i
 
 **Cause.** The screening knows only each offer's size. Sound offers have reached 3.5 times the median, and without a sampler nobody can train on the same batches to confirm a large one.
 
-**What was tried.** [Comparing declared rates](../wrong-rates.md) was built twice and undone, since it cut or threw out sound workers. Carrying the clipped rest forward was not built, since it would let a flipped weight in piece by piece.
+**Why it must stay.** Each case has a twin with the same notes that needs the opposite verdict.
+
+| case | its twin |
+| --- | --- |
+| A mistyped rate, also a majority's | The same rate, meant. Inner optimizers may differ, and a run changes its rate by restarting its workers in turn. A declared rate is the same in both. |
+| A flipped live weight | The program's own write through `.data`. |
+| A fault without a sampler, or a second one [on the batch that is being checked](held-batch-excuses-another-spike.md) | A rare sample with that gradient. A lone worker has nobody to outweigh it, so there the offer counts. |
+| A wild worker that makes a run's first offers while the others' first steps take over 2 s | A sound one beside trainers that hang, which must not stop the run. |
+
+**What was tried.**
+
+- [Comparing declared rates](../wrong-rates.md) was built twice and undone, since it cut or threw out sound workers.
+- A checksum of the live weights and AdamW's state was compared between commits. It found a flipped bit, but also fired at 19 of 19 steps of a program that clamps its weights, and took a fifth as long as `commit`.
+- The clipped rest was carried forward. In 37 rounds, a rare sample then moved its weight by 6.7 where 33 was due, and a fault of a million moved it as far. The worker's ordinary steps counted for 11 in place of 52.
 
 **Tests.** `tests/known/test_offers.py`, which are expected to fail.

@@ -11,6 +11,6 @@ Subject: Training. Rank 1. Fixed.
 **Fix.** Streaming lays such twins in once, and records the tie as it does for one Parameter. Both still get gradients and steps, as in plain PyTorch. Any other overlap with a trained weight, such as a transpose, is refused by name.
 Under every scheme, a model on `meta` now keeps such ties when it gets its memory.
 
-A streaming checkpoint that an earlier release wrote for such a model has two different matrices. It restores into the model without the tie.
+A streaming checkpoint that an earlier release wrote for such a model has two different matrices. [A restore takes the first](old-checkpoint-of-tied-weights-is-refused.md).
 
 **Test.** `tests/torch/schemes/test_streaming_ties.py`.

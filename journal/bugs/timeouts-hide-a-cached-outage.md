@@ -12,6 +12,6 @@ Subject: Training. Rank 2. Fixed.
 dead links then cut training to 70%. Going on while unusually many had failed lost: one bad sample among the probes of a slow
 data set would bring back all 64.
 
-**Cost.** More probes where unusually many fail. If cached samples are slow too, six in a row still end the probes.
+**Cost.** More probes where unusually many fail. If cached samples are slow too, six in a row end the probes, and the batch [is tried again at its epoch's end](first-failures-of-an-outage.md).
 
 **Test.** `tests/torch/data/test_bad_data.py::test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples`

@@ -18,6 +18,6 @@ The table shows how far weights moved in 1,000 rounds at 4 bits, when a mask hel
 One bit of a hash of each block's values now says which way its ties go, in the tensor code, the native offer and the sum. Decoding is unchanged, and so is every stored state.
 A direction that depends only on the position would leave each weight its drift. A level for zero would change the rows' format.
 
-Cost: the offer of a 7B model's part takes 18 ms on one core, where it took 12. Masked weights still get the sums' rounding noise, which is about a tenth of the moves of dense neighbours.
+Cost: the offer of a 7B model's part takes 18 ms on one core, where it took 12. The noise itself [has its own entry](masked-weights-get-noise.md).
 
 Test: `tests/torch/schemes/test_streaming_rule.py::test_weights_that_a_mask_holds_still_do_not_drift`.

@@ -9,6 +9,6 @@ No level of a block is zero, and blocks run across rows. Each worker now says wh
 zeroed there. Always zeroing it would freeze a row that a tied output layer trains. A level for zero would change the sums' format and the
 measured curves.
 
-Cost: one flag in each note. Other weights that a masked gradient holds still do get the noise.
+Cost: [a bit for each row](one-padding-row-moves-the-others.md) in each note. Other masked weights [have their own entry](masked-weights-get-noise.md).
 
 Test: `tests/torch/schemes/test_outer.py::test_the_row_for_padding_moves_only_if_it_is_trained`.

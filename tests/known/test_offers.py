@@ -20,3 +20,8 @@ def test_a_wrong_rate_or_a_flipped_live_weight_is_held_back(sizes):
 
 def test_without_a_sampler_a_rare_samples_offer_counts_in_full():
     assert not screened((1, 1, 100), dealt=False).clipped
+
+
+def test_a_wild_worker_is_held_back_although_no_other_has_finished_a_step():
+    claims = {"a": Claim(), "b": Claim(), "c": Claim(wild := Offered(100, 10), True, wild)}
+    assert judge(Memory.of(1), 0, claims).put_off

@@ -1,0 +1,62 @@
+"""What the DiLoCos and the sampler do not reach, or cannot know."""
+
+import pytest
+import torch
+
+from benchmarks.curves import text
+from benchmarks.curves.run import Run
+from benchmarks.curves.train import Trainer
+from swarmfill import Sampler
+from swarmfill.torch import Replica, StreamingDiLoCo
+from tests.data.streams import Stream
+from tests.data.updates import restored
+from tests.torch.conftest import configs as configs
+from tests.torch.conftest import one_thread as one_thread
+from tests.torch.conftest import unhurried as unhurried
+from tests.torch.support import together
+
+
+def known(entry):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}")
+
+
+@known("many-replicas-trail-data-parallel.md")
+def test_many_replicas_reach_the_loss_of_data_parallel_training(tmp_path):
+    (path := tmp_path / "text").write_text("the quick brown fox jumps over the lazy dog. " * 200)
+    trainer = Trainer(text.read(path, torch.device("cpu")), compiled=False)
+    size = {"layers": 1, "context": 8, "batch": 32, "steps": 40, "inner_steps": 10}
+    parallel, local = (trainer.curve(Run(*run, **size)) for run in (["parallel"], ["diloco", 32]))
+    assert local[-1] < 1.05 * parallel[-1]
+
+
+@known("masked-weights-get-noise.md")
+def test_a_weight_that_a_mask_holds_still_does_not_move(configs):
+    model = torch.nn.ParameterList([torch.zeros(64)])
+    replica = StreamingDiLoCo(model, torch.optim.SGD(model.parameters(), 1), inner_steps=1)
+    with replica.found(configs[0]) as worker:
+        model[0][::2].sum().backward()
+        worker.commit()
+    assert not replica.synced()["0"][1::2].any()
+
+
+@known("other-data-same-indices.md")
+def test_other_samples_under_the_same_indices_do_not_count(configs, unhurried):
+    models = [torch.nn.ParameterList([torch.zeros(2)]) for _ in range(2)]
+    replicas = [Replica(m, torch.optim.SGD(m.parameters(), 1), sampler=Sampler(20)) for m in models]
+
+    def loop(index, worker):
+        for sample in worker.batches([index] * 20):
+            models[index][0][sample].sum().backward()
+            worker.commit()
+
+    together(configs, replicas, loop)
+    assert models[0][0][1] == 0
+
+
+@known("last-round-keeps-its-batch-size.md")
+def test_a_new_batch_size_applies_to_batches_that_only_some_parts_have():
+    group = Stream(Sampler(8064, 64), "a", parts=20, lead=20)
+    for _ in range(30):
+        group.sync()
+    sampler = restored(group.sampler.state_dict(), Sampler(8064, 128))
+    assert sum(span.count for span in sampler.returned() if span.size < 128) <= 8
