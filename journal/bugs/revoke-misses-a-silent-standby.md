@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** Members forgot a learner that fell silent, and the address of a member that they dropped.
 
-**Fix.** Each worker remembers the last 256 that it has lost sight of. `revoke` tells each that it can reach, and names the rest. [Those cannot be told](silent-worker-cannot-be-told.md).
+**Fix.** Each worker remembers the last 256 that it has lost sight of, by address alone if another member fed them. `revoke` tells each that it can reach, and names the rest. [Those cannot be told](silent-worker-cannot-be-told.md).
 
 **Cost.** 3 s for every 64 silent addresses.
 

@@ -150,7 +150,8 @@ def install(patch, loop, machines, dice):
                 if not there.serve:
                     raise wire.NobodyListens(address)
                 link = SimpleNamespace(peer=credentials, receive=receive, send=answers.append)
-                await there.serve(link)
+                with there.acting():
+                    await there.serve(link)
                 await delay()
         except TimeoutError:
             raise wire.NoAnswer(address) from None

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import socket
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -16,6 +17,7 @@ from swarmfill.net import authority, revocation, signatures
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import revoking, wire
+from swarmfill.ops.lost import Lost
 from swarmfill.transfer import Server, pull
 from tests.cli.site import eventually
 from tests.ops.runs import run as run
@@ -106,6 +108,13 @@ def test_revoke_names_a_paused_standby_that_the_group_has_forgotten(run):
             done = run.revoke_as_operator("thief", a)
         assert f"b, last at {spare.address}, was lost earlier and is silent." in done.stdout
         eventually(lambda: run.revoked_at(spare) == ("thief",))
+
+
+def test_a_standby_that_is_lost_with_its_feeder_is_remembered_by_its_address():
+    lost, feeder = Lost(), SimpleNamespace(name="a", address="a:1")
+    lost.note(SimpleNamespace(members=[feeder], learners=()), ["spare:1", "other:1"])
+    lost.note(SimpleNamespace(members=(), learners=()), ["other:1"])
+    assert sorted(lost.places()) == [("a", "a:1"), ("spare:1", "spare:1")]
 
 
 def test_revoke_tells_a_lost_worker_that_only_the_operator_reaches(run, monkeypatch):

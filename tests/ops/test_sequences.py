@@ -25,7 +25,7 @@ from tests.ops.closed_job import Job
 log = logging.getLogger(__name__)
 
 SEEDS = range(*map(int, os.environ.get("SEQUENCE_SEEDS", "0:24").split(":")))
-ONCE_FAILED = 224, 315, 429, 448, 911
+ONCE_FAILED = 224, 315, 429, 448, 911, 1502, 1507, 1803
 
 
 class Story(Job):

@@ -161,7 +161,7 @@ class Admin:
         return [(each.name, each.address) for each in self._look().learners]
 
     def _look(self) -> GroupStatus:
-        self._lost.note(group := self._group.status())
+        self._lost.note(group := self._group.status(), self._group.learners())
         return group
 
     async def _serve_metrics(self, address: str) -> None:

@@ -169,4 +169,7 @@ class Waiter:
             if force and voter.has_copy and force.descent not in listed:
                 link.send(wire.Refused("it has yet to take in `take-over --force`."))
                 return
+            if force and voter.stands and force.is_fresh(time.time()) and not self._objection:
+                link.send(wire.Refused("it is about to found."))  # No claim would stop it.
+                return
         link.send(self.answer())

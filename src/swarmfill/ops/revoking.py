@@ -119,10 +119,11 @@ async def spread(
 
 async def _seek_the_lost(signed: Revocations, credentials: Credentials, outcome: Outcome) -> None:
     """One that is cut off from the group may be in the operator's reach."""
+    named = {address for name, address in outcome.lost.items() if name != address}
     lost = {
         name: address
         for name, address in outcome.lost.items()
-        if name not in outcome.known and not signed.covers(name)
+        if name not in outcome.known | named and not signed.covers(name)
     }
     notice = Share(b"", tuple(signed.entries))
     answers, errors = await ask_all(lost.values(), credentials, notice, Shared, _PATIENCE_S)
