@@ -9,8 +9,7 @@ first was killed 0.7 s after the last was admitted, and the run needed `recover`
 once three founders could be dialled, and seated the others untried.
 
 **Fix.** Founders are now [seated as they answer](founder-votes-alone-while-it-waits.md), so the start can wait for every trial. With
-fewer than three that have answered, the first still votes alone, as in any pair. Of more than about 50 founders that arrive together,
-the last may still be seated before their knock.
+fewer than three that have answered, the first still votes alone, as in any pair. Since 4408ee59, the founder may also die while the last are being tried. That story passed once with 60 hidden founders.
 
 **What lost.** Seating the untried last, in the founding's one record, gave the first seats to the nearest region.
 

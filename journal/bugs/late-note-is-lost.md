@@ -27,4 +27,4 @@ the run's last step would then take one more step alone, and end with other weig
 still holds for another step, and it has the fact that it needs: a note reaches every `apply` or none, its own included.
 
 **Test.** `tests/worker/test_notes.py::test_a_late_note_reaches_nobody_and_its_sender_can_tell_and_give_it_again`
-shows that.
+shows that. `tests/known/test_late_notes.py` has the expected failure.

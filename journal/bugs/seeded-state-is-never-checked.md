@@ -14,4 +14,4 @@ At first a whole pull did not wait for a second member whose first answer was st
 
 **Why it is a limit.** Plain DDP hands out rank 0's buffers unchecked, too.
 
-**Test.** `tests/transfer/test_seeded.py`, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.
+**Test.** `tests/transfer/test_seeded.py`, whose `test_nor_does_finite_damage_reach_a_joiner` is an expected failure, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.

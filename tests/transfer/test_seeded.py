@@ -65,7 +65,9 @@ def test_a_nan_that_every_donor_has_is_the_programs(tmp_path, donors):
     assert np.isnan(pulled(tmp_path, *[np.nan] * donors)).all()
 
 
-def test_finite_damage_reaches_a_joiner_as_any_other_value_does(tmp_path, monkeypatch):
-    """DDP hands out rank 0's buffers unchecked too: see tests/torch/test_limits.py."""
+@pytest.mark.xfail(
+    reason="journal/bugs/seeded-state-is-never-checked.md", raises=AssertionError, strict=True
+)
+def test_nor_does_finite_damage_reach_a_joiner(tmp_path, monkeypatch):
     monkeypatch.setattr(join.Join, "_may_describe", lambda _, member: member.name == "a")
-    assert (pulled(tmp_path, 1.5, 1.0) == 1.5).all()
+    assert (pulled(tmp_path, 1.5, 1.0) == 1.0).all()

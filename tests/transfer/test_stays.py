@@ -81,6 +81,15 @@ def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, 
         ({1.1: 200, 2.2: 190, 3.3: 180, 4.4: 170}, True),
         # Its link is out for a moment, twice.
         ({1.1: 600, 2.2: 600, 3.3: 590, 4.4: 200, 5.5: 200, 6.6: 195}, False),
+        pytest.param(
+            {1.1: 600, 2.2: 600, 3.3: 600, 4.4: 600, 5.5: 200},
+            False,
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/faults-that-still-cost-time.md",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
         ({1.1: 0, 2.2: 0, 3.3: 100}, False),  # Some shards were wrong, and have to come again.
     ],
 )
