@@ -50,3 +50,26 @@ A checkpoint is of one step, and the storage may take minutes over it, or stall.
 Each copied piece is hashed, and the seals are checked before the state is let go. With no room anywhere the holder queues as before, and gives the save up
 at three quarters of the cap. At first it finished the save and gave up its vote. In a load with 550 MB both such holders then never came back, since a repair needs the same room.
 A trainer, and any last save, copies nothing, since that would take the disk's time from a save that races a notice.
+
+## A load with failing storage
+
+Three stable holders kept a state of 541 MB, and saved every 5 s: two to one folder of SeaweedFS, and one to a tmpfs of 2 GB. One streaming trainer synced 17 MB of
+that state at every step. All were processes on three busy cores. Three faults came in turn:
+
+| the bucket | the disk | for at least |
+| --- | --- | --- |
+| took no data | held each `fsync` and `fallocate` for 25 s | 450 steps |
+| answered 503 | failed each `fsync` | 120 steps |
+| answered 403 | was filled by another program | 120 steps |
+
+The disk's first two faults were injected by strace into the saving thread. The trainer was killed in each fault, and its replacement had to join the same run, at the last step that any holder had seen decided, while the fault lasted. Afterwards both
+stores had to restore at least the step that the holders had before their last two confirmed saves ahead of that fault. At the end the trainer was killed and the holders were stopped. Both stores then had to hold the
+last decided step, with the same SHA-256 over their tensors.
+
+| the holders had | commit | decided at each kill, and joined at | last step, in both stores | confirmed saves |
+| --- | --- | --- | --- | --- |
+| spare memory | 54d9bb01 | 541, 985, 1,439 | 2,103 | 76 |
+| no spare memory | 9fc50e4d | 666, 1,714, 2,318 | 2,722 | 87 |
+| none, and the bucket's two could write no large file | 9fc50e4d | 545, 1,005, 1,746 | 2,379 | 77 |
+
+Each row is one run, and nothing was lost in any. The weights were not recomputed from the gradients, and only each store's current checkpoint was restored.
