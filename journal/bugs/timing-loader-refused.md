@@ -1,6 +1,6 @@
 # A loader that keeps a clock in the object that collates is refused
 
-Subject: Connectors. Rank 4. Limit.
+Subject: Connectors. Rank 4. Open.
 
 **Found by.** An independent test of the fixes, by a model. 028297a did not have it.
 
@@ -12,4 +12,4 @@ Subject: Connectors. Rank 4. Limit.
 
 **Outcome.** The refusal names the loader and comes before the run, so nothing is lost. The same loader trains once its clock is in another object, and the manual says so.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run`
+**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run` and `tests/known/test_connectors.py::test_a_loader_may_keep_a_clock_in_the_object_that_collates`

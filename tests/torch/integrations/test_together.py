@@ -533,3 +533,20 @@ def test_a_pair_goes_on_into_the_next_epoch_while_one_trainer_hangs(together):
         return own.replica.steps_left()
 
     assert together(work)[0] == 0
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_an_unreadable_sample_has_its_last_try_within_its_epoch(together, drop_last):
+    class Data(list):
+        def __getitem__(self, at):
+            return torch.ones(2) * (1 // (at != 4))
+
+    def work(group, _):
+        loop, epochs = Loop(own := group(), Data(range(201)), {"drop_last": drop_last}), []
+        for epoch in loop.accelerator.epochs(2):
+            epochs.append(epoch)
+            for batch in loop.loader:
+                loop.usual(batch)
+        return epochs, own.replica.sampler.skipped
+
+    assert together(work) == [([0, 1], 2)] * 2

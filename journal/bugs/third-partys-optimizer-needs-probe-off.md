@@ -1,0 +1,13 @@
+# A third party's optimizer is refused on unlike machines, though its bits agree
+
+Subject: Training. Rank 4. Open.
+
+**Found by.** A model that read what the journal admits.
+
+**How it shows.** A joiner on another kind of processor, or with other strides, gets `NotReproducible` before anything is loaded. `probe=False` admits it.
+
+**Cause.** PyTorch's AdamW stands in for such an optimizer in the probe.
+
+**Tried.** To run a copy of the optimizer itself [called the program's code](replicas-checks-call-the-program.md), and was taken out.
+
+**Test.** `tests/known/test_adapter.py::test_a_third_partys_optimizer_with_equal_bits_may_have_other_strides`

@@ -1,0 +1,149 @@
+"""Open bugs and limits of `Replica` and its ranks."""
+
+import contextlib
+import subprocess
+import sys
+
+import pytest
+import torch
+from torch.nn.parallel import DistributedDataParallel
+
+from swarmfill import NotReproducible, Sampler
+from swarmfill.errors import UnsupportedValue
+from swarmfill.torch import Replica
+from tests.torch import optimizers
+from tests.torch.conftest import configs as configs
+from tests.torch.conftest import lab as lab
+from tests.torch.conftest import one_thread as one_thread
+from tests.torch.conftest import parent_of_ranks as parent_of_ranks
+from tests.torch.rolling import ROOMY_BYTES, Trainer
+from tests.torch.rolling import group as group
+from tests.torch.support import send
+
+
+def known(entry, raises=AssertionError, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=raises, reason=f"journal/bugs/{entry}.md")
+
+
+def counts_of_samples(config):
+    torch.nn.init.zeros_((bare := torch.nn.Linear(3, 1, bias=False)).weight)
+    model, optimizer = DistributedDataParallel(bare), torch.optim.SGD(bare.parameters(), 3.0)
+    with Replica(model, optimizer, sampler=Sampler(3, 3)).found(config) as worker:
+        for batch in worker.batches(torch.eye(3)):
+            (-model(batch).mean()).backward()
+            worker.commit(weight=len(batch))
+    return bare.weight[0].tolist()
+
+
+@known("ranks-weigh-samples-unequally")
+def test_ranks_with_unequal_shares_count_each_sample_alike(lab):
+    assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 3)
+
+
+def is_a_late_wrapper_refused(config):
+    model = torch.nn.Linear(3, 1)
+    if torch.distributed.get_rank():
+        DistributedDataParallel(model)
+        return None
+    with Replica(model, torch.optim.SGD(model.parameters())).found(config) as worker:
+        wrapper = DistributedDataParallel(model)
+        with contextlib.suppress(UnsupportedValue), wrapper.no_sync():
+            wrapper(torch.ones(3)).backward()
+            worker.commit()
+            return False
+    return True
+
+
+@known("late-ddp-wrapper-is-not-seen")
+def test_a_wrapper_that_is_made_inside_the_run_is_refused(lab):
+    assert lab.run(2, is_a_late_wrapper_refused, lab.config("a"))[0]
+
+
+@known("data-write-on-every-worker-is-not-refused", pytest.fail.Exception)
+def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
+    model, teacher = torch.nn.Linear(3, 1), torch.nn.Linear(3, 1)
+    replica = Replica(model, torch.optim.SGD(model.parameters()), extra={"teacher": teacher})
+    with replica.found(configs[0]) as worker, pytest.raises(NotReproducible):
+        for _ in range(20):
+            model(torch.ones(3)).backward()
+            worker.commit()
+            teacher.weight.data.lerp_(model.weight.data, 0.1)
+
+
+@known("swap-of-some-frozen-rows-is-not-seen")
+def test_a_swap_of_a_few_frozen_rows_is_seen():
+    (model := torch.nn.Linear(16, 16)).weight.requires_grad_(False)
+    capture = Replica(model, torch.optim.SGD([model.bias])).state.capture()
+    has_changed = capture.watch()
+    model.weight.data[:2] = 0
+    assert capture.swapped() or has_changed()
+
+
+@known("optimizer-without-memory-ends-the-worker", MemoryError)
+def test_a_worker_outlives_a_step_that_finds_no_memory_once(configs):
+    def fail_once(*_):
+        hook.remove()
+        raise MemoryError
+
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(3, 1)).parameters())
+    with Replica(model, optimizer).found(configs[0]) as worker:
+        hook = optimizer.register_step_pre_hook(fail_once)
+        model(torch.ones(3)).backward()
+        assert worker.commit().used
+
+
+@known("each-joiner-tries-parts-again", strict=False)
+def test_a_second_joiner_knows_that_the_optimizer_is_not_separable(group):
+    trainers = [Trainer(at, lambda params: [optimizers.Normalized(params)]) for at in range(3)]
+    group.start(trainers[0], ROOMY_BYTES)
+    group.start(trainers[1], ROOMY_BYTES)
+    group.start(trainers[2], ROOMY_BYTES)
+    assert not trainers[2].scopes
+
+
+@known("third-partys-optimizer-needs-probe-off", NotReproducible)
+def test_a_third_partys_optimizer_with_equal_bits_may_have_other_strides():
+    class Sign(torch.optim.Optimizer):
+        def step(self):
+            for param in self.param_groups[0]["params"]:
+                param.data -= param.grad.sign()
+
+    def state_of(weight):
+        model = torch.nn.ParameterList([weight])
+        return Replica(model, Sign(model.parameters(), {})).state
+
+    send(state_of(torch.ones(4, 4)), joiner := state_of(torch.zeros(4, 4).T))
+    assert all(each.all() for each in joiner.tensors.values())
+
+
+WITHOUT_SYMBOLS = """
+import ctypes, torch
+real = ctypes.PyDLL
+ctypes.PyDLL = lambda path, *rest: real("libm.so.6" if path == torch._C.__file__ else path, *rest)
+import swarmfill.torch
+"""
+SHARED_AGAIN = """
+import resource, torch, swarmfill.torch
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+model = torch.nn.ParameterList([torch.ones(1 << 18)]).share_memory()
+(buffer,) = swarmfill.torch.TorchState(model).capture().buffers()
+before = bytes(buffer)
+torch.multiprocessing.set_sharing_strategy("file_system")
+torch.multiprocessing.reductions.reduce_storage(model[0].untyped_storage())
+assert bytes(buffer) == before
+"""
+
+
+def ends_well(program):
+    done = subprocess.run([sys.executable, "-c", program], stderr=subprocess.DEVNULL, timeout=120)
+    return not done.returncode
+
+
+@known("private-symbols-of-pytorch")
+def test_the_adapter_runs_on_a_pytorch_without_its_private_symbols():
+    assert ends_well(WITHOUT_SYMBOLS)
+
+
+@known("sharing-again-crashes-a-read", strict=False)
+def test_a_read_outlives_a_tensor_that_is_shared_under_another_strategy():
+    assert ends_well(SHARED_AGAIN)
