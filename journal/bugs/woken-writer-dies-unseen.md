@@ -1,6 +1,6 @@
-# A paused writer that wakes, writes and dies at once can spoil another's save
+# An earlier run's writer on a suspended machine can wake, write and die unseen
 
-Subject: Connectors. Rank 3. Limit.
+Subject: Connectors. Rank 2. Limit.
 
 **Found by.** [The entry on the tools' checkpoints](../tools-checkpoints.md) foresaw it, and an independent test, by a model, showed it with the writes ordered by hand.
 
@@ -17,9 +17,14 @@ So while a writer of the same run has a mark on the folder, that code runs again
 | Watch the folder with inotify | It does not say which process wrote, and sees no other machine. |
 | Have the writer look at the clock before each native call | It may be paused inside the call that opens the file. |
 
-**Limit.** A save is not repeated for an earlier run's mark, which would stay for good. Accelerate alone mixes the files of two jobs in the same way.
+An earlier run's mark stays for good. So each writer also holds a lock, which outlasts a pause but not a death, and a save is repeated beside any writer that held its lock as the save began.
+
+**Limit.** A file server frees the locks of a suspended machine, and some file systems keep them within one machine. An earlier run's writer there looks just like a dead one. Accelerate alone mixes the files of two jobs in the same way.
+
+**Tried.** To repeat the save for every mark was run. After one ordinary kill and restart, a hook that writes a clock got the next resume refused, and the mark would do so for good.
 
 **The safe end.** A file whose bytes differ in every pass cannot be checked. The manifest lists it, and a resume is refused by name until an operator accepts it or a later save has no such file.
 To leave the folder unfinished instead would lose every later checkpoint there, since a dead writer's mark stays for the whole run.
 
 **Test.** `tests/torch/integrations/test_writers.py::test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code`, `test_a_file_that_cannot_be_checked_beside_a_dead_writer_is_not_resumed_unasked` and `test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too`.
+Also `test_an_earlier_runs_paused_writer_that_wakes_and_dies_spoils_no_save` there, and `tests/known/test_tools_folders.py::test_an_earlier_runs_writer_that_has_lost_its_lock_spoils_no_save`.

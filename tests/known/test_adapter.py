@@ -10,7 +10,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, Sampler
 from swarmfill.errors import UnsupportedValue
-from swarmfill.torch import Replica
+from swarmfill.torch import Replica, StreamingDiLoCo
 from tests.torch import optimizers
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import lab as lab
@@ -45,7 +45,7 @@ def is_a_late_wrapper_refused(config):
     if torch.distributed.get_rank():
         DistributedDataParallel(model)
         return None
-    with Replica(model, torch.optim.SGD(model.parameters())).found(config) as worker:
+    with StreamingDiLoCo(model, torch.optim.SGD(model.parameters())).found(config) as worker:
         wrapper = DistributedDataParallel(model)
         with contextlib.suppress(UnsupportedValue), wrapper.no_sync():
             wrapper(torch.ones(3)).backward()

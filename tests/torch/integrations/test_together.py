@@ -535,14 +535,14 @@ def test_a_pair_goes_on_into_the_next_epoch_while_one_trainer_hangs(together):
     assert together(work)[0] == 0
 
 
-@pytest.mark.parametrize("drop_last", [False, True])
-def test_an_unreadable_sample_has_its_last_try_within_its_epoch(together, drop_last):
+@pytest.mark.parametrize("length", [201, 203])
+def test_an_unreadable_sample_has_its_last_try_within_its_epoch(together, length):
     class Data(list):
         def __getitem__(self, at):
             return torch.ones(2) * (1 // (at != 4))
 
     def work(group, _):
-        loop, epochs = Loop(own := group(), Data(range(201)), {"drop_last": drop_last}), []
+        loop, epochs = Loop(own := group(), Data(range(length)), {"drop_last": True}), []
         for epoch in loop.accelerator.epochs(2):
             epochs.append(epoch)
             for batch in loop.loader:

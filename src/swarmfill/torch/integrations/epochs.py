@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from swarmfill.data import quarantine
@@ -20,17 +20,24 @@ class EpochSampler(Sampler):
 
     def __init__(self, dropped: int, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self.order = SampleOrder(self.state, dropped)
+        self.order, self._dropped = SampleOrder(self.state, dropped), dropped
 
     def open_pool(self) -> BatchPool:
         pool = _EpochPool(self.state, self.order)
         pool.end = (self.first_open() // self.length + 1) * self.length
+        pool.dropped = self._dropped
         return pool
 
 
 class _EpochPool(BatchPool):
     end: int
     """The position at which the next epoch begins."""
+    dropped: int
+
+    def commit(self, lent: Iterable[Span] = (), first_lent: int | None = None) -> None:
+        if (left := -self._next % self._length) <= self.dropped:  # They would make a step alone.
+            self._next += left
+        super().commit(lent, first_lent)
 
     @property
     def has_fresh(self) -> bool:

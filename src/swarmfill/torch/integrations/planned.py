@@ -358,9 +358,6 @@ class PlannedReplica(Replica):
                     self.on_telling(each)
 
     def _step_schedulers(self, step: int) -> None:
-        state, length = self.sampler.state, self.sampler.length
-        if -state["next"] % length <= self._plan.dropped:  # They would make a step of their own.
-            state["next"] += -state["next"] % length
         before, now = self.progress_before, self.progress
         for scheduler, (by_step, pace) in zip(
             self._schedulers.values(), self.state.notes["paces"], strict=True
