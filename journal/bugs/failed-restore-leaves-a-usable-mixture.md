@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** `state/condition.py` marks the arrays or the modules, so that a new dict or adapter around them is known too. `found` refuses a mixture until a restore or a join has succeeded. A state that is or was in a run gets the whole checkpoint fetched and checked first.
 
-The marks do not follow copies or new views of the arrays, nor a `State` of the program's own that takes no weak reference. A failed join sets no mark: its error has `state_changed`.
+The marks follow [new views](new-views-hide-a-partial-load.md) of the arrays, but not copies, nor a `State` of the program's own that takes no weak reference.
 
 A later independent test, by a model, found that a folder which was emptied midway still raised a `BadCheckpoint`, whose class says that nothing was loaded. It now raises a plain `SwarmfillError`.
 

@@ -5,10 +5,12 @@ import dataclasses
 import numpy as np
 import pytest
 
+import swarmfill
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.state.tree import Tree
 from tests.lab.simulator.staging import tight_group
+from tests.worker.groups import group as group
 
 
 def known(reason, raises=AssertionError):
@@ -35,3 +37,12 @@ def test_an_array_of_the_state_can_be_resized_in_place():
     tree.prepare()
     state["w"].resize(16, refcheck=False)
     assert tree.capture().describe().nbytes == state["w"].nbytes
+
+
+@known("A load fills an array, and leaves its flags alone.")
+def test_a_joiner_takes_on_a_read_only_flag_that_apply_has_set(group):
+    theirs, ours = {"w": np.ones(8)}, {"w": np.zeros(8)}
+    with swarmfill.found(theirs, lambda _: theirs["w"].setflags(False), group.config("a")) as a:
+        a.commit(np.ones(4))
+        with swarmfill.standby(ours, id, group.config("b", neighbors=[a.address])):
+            assert not ours["w"].flags.writeable

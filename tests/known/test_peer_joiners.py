@@ -13,7 +13,7 @@ from tests.transfer.rig import Follower, blank, make_state, same
 
 
 @pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/misread-peer-is-not-used-again.md"
+    strict=False, raises=AssertionError, reason="journal/bugs/slow-peer-is-not-measured-again.md"
 )
 def test_two_joiners_of_a_slow_donor_get_a_fifth_of_the_state_from_each_other(rig):
     def join(number):

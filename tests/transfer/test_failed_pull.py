@@ -1,5 +1,6 @@
 """A pull that fails half way leaves a state from which no run may be founded."""
 
+import numpy as np
 import pytest
 
 from swarmfill.errors import ConfigError
@@ -8,11 +9,21 @@ from swarmfill.state.tree import Tree
 from tests.transfer.rig import blank, make_state
 
 
-def test_the_state_is_refused_until_a_pull_has_succeeded(rig):
-    def fail(progress):
-        if progress.verified_bytes:
-            raise TimeoutError
+def fail(progress):
+    if progress.verified_bytes:
+        raise TimeoutError
 
+
+def test_new_views_of_the_same_memory_are_refused_too(rig):
+    flat, members = np.zeros(2_000_000), rig.start({"w": np.ones(1_000_000), "step": 5})
+    with pytest.raises(TimeoutError):
+        rig.pull({"w": flat[:1_000_000], "step": 0}, members, on_progress=fail)
+    with pytest.raises(ConfigError, match="partly loaded"):
+        condition.require_whole(Tree({"w": flat[:1_000_000]}))
+    condition.require_whole(Tree({"w": flat[1_000_000:]}))
+
+
+def test_the_state_is_refused_until_a_pull_has_succeeded(rig):
     members, ours = rig.start(state := make_state(5)), blank(state)
     with pytest.raises(TimeoutError):
         rig.pull(ours, members, on_progress=fail)

@@ -8,10 +8,13 @@ from __future__ import annotations
 import contextlib
 from weakref import WeakValueDictionary
 
+import numpy as np
+
 from swarmfill.errors import ConfigError
 
 _Marks = WeakValueDictionary[int, object]
-_in_use, _were_in_a_run, _mixed, _restored = _Marks(), _Marks(), _Marks(), _Marks()
+_in_use, _were_in_a_run, _restored = _Marks(), _Marks(), _Marks()
+_mixed = WeakValueDictionary[object, object]()
 
 
 def note_opened(state: object) -> None:
@@ -32,18 +35,18 @@ def may_be_last_copy(state: object) -> bool:
 
 
 def note_mixed(state: object) -> None:
-    _mark(_mixed, _owners(state))
+    _mark_mixed(_owners(state))
 
 
 def note_failed_join(state: object) -> None:
     """An adapter's model is not marked, since the program may load its weights and wrap it anew."""
     owners = _owners(state)
-    _mark(_mixed, [each for each in owners if each is state] or owners)
+    _mark_mixed([each for each in owners if each is state] or owners)
 
 
 def note_whole(state: object) -> None:
     for each in _owners(state) if _mixed else ():
-        _mixed.pop(id(each), None)
+        _mixed.pop(_place(each), None)
 
 
 def note_restored(state: object) -> None:
@@ -56,7 +59,7 @@ def was_restored_last(state: object) -> bool:
 
 
 def require_whole(state: object) -> None:
-    if _mixed and any(id(each) in _mixed for each in _owners(state)):
+    if _mixed and any(_place(each) in _mixed for each in _owners(state)):
         raise ConfigError(
             "Cannot found a run: a restore or a join that failed has left the state partly loaded. "
             "Restore it, join again, or build it anew."
@@ -65,6 +68,22 @@ def require_whole(state: object) -> None:
 
 def _owners(state: object) -> list[object]:
     return getattr(state, "memory_owners", lambda: [state])()
+
+
+def _place(owner: object) -> object:
+    """An array is known by its memory, since a program may make new views of that."""
+    if isinstance(owner, np.ndarray) and owner.nbytes:
+        return owner.__array_interface__["data"][0], owner.nbytes
+    return id(owner)
+
+
+def _mark_mixed(owners: list[object]) -> None:
+    for each in owners:
+        base = each
+        while isinstance(base, np.ndarray) and isinstance(base.base, np.ndarray):
+            base = base.base
+        with contextlib.suppress(TypeError):
+            _mixed[_place(each)] = base
 
 
 def _mark(marks: _Marks, objects: list[object]) -> None:
