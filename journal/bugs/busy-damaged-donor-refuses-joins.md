@@ -9,5 +9,9 @@ were refused after about 15 s, with "too few members vouched". Eight checkpoints
 
 **Cause.** By reading: the founder finds the flip, and its repair waits for its trainer's next commit. Until then it vouches for nothing, and the other member's word does not count alone.
 
+In two trials where the other member trained, it became the proven one, and the join took 0.5 and 1.2 s.
+
+**Not tried.** A joiner could accept an unproven member's copy if its root is the one in the log.
+
 **Tests.** `tests/torch/schemes/test_streaming_joins.py::test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner` and `test_nor_a_checkpoint`.
 It is a race, so they expect only a refusal. A wrong copy fails them.
