@@ -107,7 +107,7 @@ class Group:
                 self.updates.setdefault(output.step, bytes(output.payload))
                 node.command(events.Applied(output.step), self.now)
         if node.member and not node.context.ranked:
-            node.command(events.Alive(proven=True), self.now)
+            node.command(events.Alive(), self.now)
 
     def _gradient(self, name):
         """No two slices are alike. Each value's last byte keeps it finite."""

@@ -27,6 +27,10 @@ def with_root(letter):
     return Contribute(0, 1.0, bytes(8), root=letter.encode())
 
 
+def matched(letter):
+    return msgspec.structs.replace(with_length(letter), proven=True)
+
+
 def audit_result(root, sole=None, against=(), outvoted=()):
     """Workers are given by rank."""
     against, outvoted = (tuple(f"w{rank}" for rank in each) for each in (against, outvoted))
@@ -61,7 +65,7 @@ def audit_result(root, sole=None, against=(), outvoted=()):
     ],
 )
 def test_an_audit_result_is_given_only_once_the_unheard_could_not_change_it(round, used, expected):
-    selection = ruled(round, with_root, audited=True, length=8)
+    selection = ruled(round, with_root, length=8)
     found = selection.audit_result and msgspec.structs.replace(selection.audit_result, by=())
     assert (letters(round, selection.used), found) == (used, expected)
     outvoted = "".join(each for each in round if each not in f"{used}.-") if expected else ""
@@ -73,7 +77,7 @@ def test_a_newcomer_whose_apply_has_matched_has_its_say_before_it_has_a_seat(rou
     def proven(letter):
         return msgspec.structs.replace(with_root(letter), proven=True)
 
-    found = ruled(round, proven, audited=True, length=8).audit_result
+    found = ruled(round, proven, length=8).audit_result
     assert (found.root, found.sole, found.against) == (root, "", ())
 
 
@@ -83,7 +87,7 @@ def test_a_newcomer_whose_apply_has_matched_has_its_say_before_it_has_a_seat(rou
 )
 def test_standbys_count_but_one_alone_does_not_stop_the_run(round, standbys, root, sole):
     others = [Claim(f"s{n}", x.encode(), True, Lineage()) for n, x in enumerate(standbys)]
-    found = ruled(round, with_root, others=others, audited=True, length=8).audit_result
+    found = ruled(round, with_root, others=others, length=8).audit_result
     assert (found.root, found.sole) == (root, sole)
 
 
@@ -93,9 +97,7 @@ def test_standbys_count_but_one_alone_does_not_stop_the_run(round, standbys, roo
 def test_a_copy_that_may_have_inherited_a_flip_does_not_second_its_donor(since, donor, root):
     remarks = {rank: Remark(0.0, Lineage(matched=5)) for rank in (2, 3)}
     remarks[1] = Remark(0.0, Lineage(since, 8, donor))
-    assert (
-        ruled("AABB", with_root, remarks=remarks, audited=True, length=8).audit_result.root == root
-    )
+    assert ruled("AABB", with_root, remarks=remarks, length=8).audit_result.root == root
 
 
 @pytest.mark.parametrize(
@@ -115,7 +117,7 @@ def test_one_spike_does_not_lift_the_bar_for_gradients(peaks, peak, suspect):
 
 
 def test_a_gradient_that_is_out_of_line_waits_for_a_second_opinion():
-    options = {"audited": True, "length": 8, "peaks": (1.0,)}
+    options = {"length": 8, "peaks": (1.0,)}
     assert ruled("A.", with_root, remarks={0: Remark(2.0)}, **options).used
     assert isinstance(
         ruled("A.", with_root, remarks={0: Remark(9.0)}, **options), selecting.Undecided
@@ -139,24 +141,24 @@ def test_one_vote_changes_the_length_only_beside_a_founder_that_has_never_had_a_
 
 
 def test_a_new_length_is_not_refused_for_a_member_that_has_yet_to_give_a_gradient():
-    selection = ruled("bb.", with_length, length=8, acting=True)
+    selection = ruled("bb.", matched, length=8, acting=True)
     assert (selection.length, selection.used, selection.rejected) == (8, 0, 0)
 
 
 @pytest.mark.parametrize(("round", "used"), [("Dbb", "bb"), ("Dabb", "bb"), ("DAbb", "A")])
 def test_the_others_set_the_first_length_if_no_proven_member_has_a_gradient(round, used):
-    assert letters(round, ruled(round, with_length, audited=True).used) == used
+    assert letters(round, ruled(round, with_length).used) == used
 
 
 def test_gradients_of_those_who_have_left_do_not_stand_in_for_members():
-    assert ruled("bb..", with_length, left=("w0", "w1"), length=8, acting=True).length == 8
+    assert ruled("bb..", matched, left=("w0", "w1"), length=8, acting=True).length == 8
 
 
 @pytest.mark.parametrize(
     "round", ["AB..", ".bbb", "BA.a", "A..", "A.bbb", "A.BBB", ".ABBB", ".Aab"]
 )
 def test_an_audited_step_waits_while_the_proven_members_heard_cannot_tell(round):
-    assert isinstance(ruled(round, with_root, audited=True, length=8), selecting.Undecided)
+    assert isinstance(ruled(round, with_root, length=8), selecting.Undecided)
 
 
 @pytest.mark.parametrize(
@@ -168,7 +170,7 @@ def test_an_audited_step_waits_while_the_proven_members_heard_cannot_tell(round)
         ("ABB", 12, "BB", "A"),
         ("BBB.a", 12, "BBB", "a"),
         ("BC", 8, "", "BC"),
-        (".a", 8, "a", ""),
+        (".p", 8, "p", ""),
         ("Bpp", 8, "pp", "B"),
         ("AN", 8, "A", ""),
         ("NDb", 8, "", "b"),
@@ -190,16 +192,16 @@ def test_an_audit_that_is_final_seats_those_whose_apply_it_has_checked(round, se
     def applied(letter):
         return msgspec.structs.replace(with_root(letter), applied=True)
 
-    assert letters(round, ruled(round, applied, audited=True, length=8).seated) == seated
-    assert not ruled(round, with_root, audited=True, length=8).seated
+    assert letters(round, ruled(round, applied, length=8).seated) == seated
+    assert not ruled(round, with_root, length=8).seated
 
 
 def test_a_founder_cannot_change_the_length_against_a_member_whose_audit_it_shares():
-    selection = ruled("Ba", with_length, audited=True, length=8)
+    selection = ruled("Ba", with_length, length=8)
     assert (selection.length, letters("Ba", selection.rejected)) == (8, "B")
 
 
-@pytest.mark.parametrize("round", [".b", ".B", "..BBbbb"])
+@pytest.mark.parametrize("round", [".a", ".b", ".B", "..BBbbb"])
 def test_a_new_length_waits_for_proven_members_who_could_oppose_it(round):
     assert isinstance(ruled(round, with_length, length=8), selecting.Undecided)
 
@@ -209,13 +211,13 @@ def test_newcomers_change_nothing_that_sound_proven_members_decide(seed):
     chance = random.Random(seed)
     proven_members = "".join(chance.choices("AAA.", k=chance.randint(1, 6))) + "AA"
     round = proven_members + "".join(chance.choices("bc", k=chance.randint(1, 12)))
-    for contribution, audited in ((with_root, True), (with_length, False)):
-        selection = ruled(round, contribution, audited=audited, length=8)
-        if audited and round[0] == ".":
+    for contribution in (with_root, with_length):
+        selection = ruled(round, contribution, length=8)
+        if contribution is with_root and round[0] == ".":
             # The newcomers may have the longest-serving proven member's state, until that is
             # dropped.
             assert not selection.contested and {*letters(round, selection.awaited)} == {"."}
-            selection = ruled(round.replace(".", "-"), contribution, audited=True, length=8)
+            selection = ruled(round.replace(".", "-"), contribution, length=8)
         assert (
             letters(round, selection.used) == proven_members.replace(".", "")
             and selection.length == 8
@@ -231,7 +233,7 @@ def test_a_gather_past_the_limit_refuses_its_longest(monkeypatch):
 
 def test_means_that_do_not_fit_together_drop_the_rarest_and_blame_nobody(monkeypatch):
     monkeypatch.setattr(sums, "MAX_PAYLOAD_BYTES", 12)
-    selection = ruled("BAA", with_root, audited=True, length=8)
+    selection = ruled("BAA", with_root, length=8)
     assert (letters("BAA", selection.used), letters("BAA", selection.outvoted)) == ("AA", "B")
     assert not selection.rejected
 
@@ -240,25 +242,21 @@ def test_means_that_do_not_fit_together_drop_the_rarest_and_blame_nobody(monkeyp
 def test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since(donor, root):
     remarks = {1: Remark(0.0, Lineage(5, 4, "w0", compared=False))}
     remarks[2] = Remark(0.0, Lineage(5, 7, donor, compared=False))
-    assert (
-        ruled("AAB", with_root, remarks=remarks, audited=True, length=8).audit_result.root == root
-    )
+    assert ruled("AAB", with_root, remarks=remarks, length=8).audit_result.root == root
 
 
 @pytest.mark.parametrize(("matched", "root"), [(7, b"a"), (4, None)])
 def test_a_copy_seconds_a_donor_that_has_matched_the_rival_since(matched, root):
     remarks = {0: Remark(0.0, Lineage(matched=matched)), 2: Remark(0.0, Lineage(matched=7))}
     remarks[1] = Remark(0.0, Lineage(5, 4, "w0", compared=False))
-    assert (
-        ruled("AAB", with_root, remarks=remarks, audited=True, length=8).audit_result.root == root
-    )
+    assert ruled("AAB", with_root, remarks=remarks, length=8).audit_result.root == root
 
 
 @pytest.mark.parametrize("first_root", [b"", b"a"])
 @pytest.mark.parametrize("round", ["AA", "AAAAA"])
 def test_an_evicted_members_later_flip_does_not_spoil_the_root_of_its_gradient(round, first_root):
     others = [Claim("w1", b"b", True, Lineage(changed=True, seal=b"a"))]
-    view = {"audited": True, "length": 8, "roots": Table(STEP, first_root)}
+    view = {"length": 8, "roots": Table(STEP, first_root)}
     audit_result = ruled(round, with_root, others=others, left=["w1"], **view).audit_result
     assert (audit_result.root, audit_result.outvoted, audit_result.against) == (b"a", ("w1",), ())
 
@@ -266,7 +264,7 @@ def test_an_evicted_members_later_flip_does_not_spoil_the_root_of_its_gradient(r
 def test_a_flip_that_is_heard_twice_from_one_worker_does_not_second_itself():
     lineage = Lineage(changed=True, seal=b"a")
     remarks, others = {1: Remark(0.0, lineage)}, [Claim("w1", b"b", True, lineage)]
-    view = {"audited": True, "length": 8}
+    view = {"length": 8}
     audit_result = ruled(
         "AB", with_root, remarks=remarks, others=others, left=["w1"], **view
     ).audit_result

@@ -6,20 +6,14 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
-    LAB,
     at_rest,
-    between_audits,
-    contributors,
     flip,
     flip_at,
     flip_in_apply,
-    gaps_s,
     group,
     keeps_its_first_state,
     listen,
-    next_step,
     take_steps,
-    unsealed,
     view,
 )
 from tests.lab.simulator.swarms import Refill
@@ -27,16 +21,6 @@ from tests.lab.simulator.swarms import Refill
 
 def known(reason, strict=True):
     return pytest.mark.xfail(reason=reason, raises=(AssertionError, Violation), strict=strict)
-
-
-@known("A large state is compared a little at each step.")
-def test_no_gradient_counts_after_a_bit_flips_in_a_large_state():
-    take_steps(world := group("aaa", hash_s=4.0), 20)
-    at_rest(world)
-    flip(world, "w1")
-    step = view(world).step
-    take_steps(world, 2)
-    assert "w1" not in contributors(world, step + 1)
 
 
 @known("The roots are those of a misbuilt standby.")
@@ -80,18 +64,6 @@ def test_a_pair_repairs_flips_in_different_parts_of_a_small_state():
     assert not said("fails")
 
 
-@known("The hung senior and the flipped member could be the run's program.")
-def test_a_flip_in_a_large_state_beside_a_hung_senior_stops_steps_for_under_three_seconds():
-    take_steps(world := group("aaaa", **unsealed()), 4)
-    next_step(world)
-    steps = len(world.checker.step_times)
-    world.pause(view(world).proven_members[0], 30, trainer_only=True)
-    world.timeline.run(0.05)
-    flip(world, view(world).proven_members[1])
-    take_steps(world, 3)
-    assert max(gaps_s(world, steps - 1)) < 3
-
-
 @known("It waits for parts that later joiners are to fetch.", strict=False)
 def test_a_joiner_is_not_slowed_by_those_that_come_after_it():
     play(1500014832)
@@ -103,16 +75,6 @@ def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     said = listen(refill.world)
     refill.finish()
     assert len(said("gives up its pull")) <= 1
-
-
-@known("No second member can be asked in time, and the join does not wait for an audit.")
-def test_a_join_through_one_flipped_member_does_not_take_its_state_for_verified():
-    at_rest(world := between_audits(LAB[:2]))
-    world.pause("w1", 8)
-    flip(world, "w0")
-    joiner = world.join(Host("out"), ["w0"])
-    world.run_until(lambda: joiner.life.is_verified, "it did not join", look_s=0.001)
-    assert joiner.life.verification.disputes or not world.checker.truth.excuses
 
 
 @known("They get the origin's bytes from before its flip.", strict=False)

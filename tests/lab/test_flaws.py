@@ -65,13 +65,12 @@ def test_a_small_state_is_audited_before_every_gradient(story, used, limited):
     assert broken(story, machine_limited=limited).keys() == ({(6, "w1")} if used else set())
 
 
-@pytest.mark.parametrize(("steps", "expected"), [(9, set()), (10, {(6, "w1")})])
-def test_a_large_state_is_audited_as_often_as_its_share_allows(steps, expected):
-    story = Story(state_bytes=60_000_000)  # 60 ms are 2% of 7.5 steps.
+def test_so_is_a_large_state():
+    story = Story(state_bytes=60_000_000)
     story.corrupt("w1")
-    story.train(steps, flaws={"w1": "state"})
+    story.train(flaws={"w1": "state"})
     story.reload("w1", "w0")
-    assert broken(story).keys() == expected
+    assert broken(story).keys() == {(6, "w1")}
 
 
 def test_only_a_newcomer_with_a_wrong_apply_may_stop(story):

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 from swarmfill import _native, transfer
-from swarmfill.group.events import FULL_PASS, ScrubRange
 from swarmfill.state import arrays
 from swarmfill.state.store import Range
 from swarmfill.state.tree import Tree
@@ -24,7 +23,7 @@ def watch_copies(monkeypatch, on_copy):
 def test_a_hash_of_transposed_arrays_copies_none_of_them(monkeypatch):
     state, copied = {"w": np.ones((512, 512)).T}, []
     watch_copies(monkeypatch, copied.append)
-    Hasher().root(Tree(state), ScrubRange(0, FULL_PASS // 64))
+    Hasher().root(Tree(state))
     transfer.root_of(Tree(state).capture())
     assert not copied
 

@@ -70,7 +70,7 @@ def test_a_joiner_that_finds_no_witness_answers_an_audit_and_tries_again():
             return witness(effect)
         if world.head == 6:
             world.head = 7
-            world.news += [standing(7, audited=True, sole_proven_member="w0"), stepped(7)]
+            world.news += [standing(7, sole_proven_member="w0"), stepped(7)]
         return JoinRefused("no proven member vouched")
 
     world.tell, world.witness = step_before_admission, refuse_until_heard
@@ -262,7 +262,7 @@ def test_a_repaired_member_that_has_a_rank_disputes_with_its_next_gradient():
     def repair(effect):
         world.step, world.head = 6, 7
         unheard = events.AuditResult(6, b"other", "w0", seconded=None)
-        world.news = [standing(6, rank=1), unheard, standing(7, rank=1, audited=True), stepped(7)]
+        world.news = [standing(6, rank=1), unheard, standing(7, rank=1), stepped(7)]
         return effects.Loaded(RUN, 6, None)
 
     def receive(effect):
@@ -289,7 +289,7 @@ def test_an_audit_result_that_did_not_hear_a_standby_is_disputed_and_not_obeyed(
     ]
     world.news += [events.AuditResult(7, root(7)), stepped(8)]
     world.run(life.stand_by())
-    assert [each.disputes for each in world.told(events.RootReport)] == [False, True, False]
+    assert [each.disputes for each in world.told(events.RootReport)] == [False, True, False, False]
     assert (life.member, life.pulls) == (True, 1)
 
 
@@ -325,7 +325,7 @@ def test_a_copy_gives_no_root_until_it_knows_on_whose_word_it_was_taken():
 
     def send_the_view_late(effect):
         if isinstance(effect.command, events.Admit):
-            world.news.append(standing(5, member=False, audited=True, sole_proven_member="w0"))
+            world.news.append(standing(5, member=False, sole_proven_member="w0"))
         elif isinstance(effect.command, events.RootReport) and effect.command.lineage.donor:
             world.news.append(standing(5))
         else:
@@ -386,19 +386,10 @@ def test_an_outvoted_copy_is_kept_until_this_workers_apply_matches_again():
     assert world.kept is None
 
 
-def test_a_gradient_is_given_again_with_its_root_when_an_audit_is_called():
+def test_a_gradient_is_given_once_and_with_its_root():
     world, life = member()
-    tell = world.tell
-
-    def call_audit(effect):
-        if isinstance(effect.command, events.Contribute) and not effect.command.root:
-            world.news.append(standing(6, rank=1, audited=True))
-        else:
-            tell(effect)
-
-    world.tell = call_audit
     assert world.run(commit(life, b"wild")).used
-    assert [each.root for each in world.told(events.Contribute)] == [b"", root(6)]
+    assert [each.root for each in world.told(events.Contribute)] == [root(6)]
 
 
 def left_out(step, **more):
@@ -457,7 +448,7 @@ def reload_after_sending(news):
 
 def test_a_gradient_carries_its_root_and_is_known_to_be_unused_once_that_is_outvoted():
     world, life = reload_after_sending([events.AuditResult(6, root(6)), stepped(7)])
-    world.news.append(standing(6, rank=1, audited=True))
+    world.news.append(standing(6, rank=1))
     flip_once(world)
     result = world.run(commit(life, b"sent"))
     assert [each.root for each in world.told(events.Contribute)] == [b"flipped"]

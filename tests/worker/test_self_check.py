@@ -12,7 +12,6 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker.checking import hasher
 from tests.worker.flipping import Run, run  # noqa: F401
 from tests.worker.rescue_files import rescue_files
 
@@ -21,8 +20,6 @@ pytestmark = pytest.mark.timeout(120)
 
 @pytest.fixture(autouse=True)
 def folder(tmp_path, monkeypatch):
-    """The state counts as small however busy the machine is."""
-    monkeypatch.setattr(hasher, "SEAL_SHARE", 1000.0)
     monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
     monkeypatch.setattr("tempfile.tempdir", None)
     folder.mkdir()

@@ -15,10 +15,8 @@ def stepped(step, used=False):
     return events.Stepped(step, ("a",), used, 1.0, b"", ())
 
 
-def standing(step, member=True, rank=None, members=3, audited=False, **more):
-    return events.Standing(
-        RUN, step, "mean", True, member, rank, 2, members, audited=audited, **more
-    )
+def standing(step, member=True, rank=None, members=3, **more):
+    return events.Standing(RUN, step, "mean", True, member, rank, 2, members, **more)
 
 
 def commit(life, payload, weight=1.0):

@@ -288,8 +288,7 @@ class Part(Message, frozen=True):
     applied: bytes = b""
     notes: Notes = {}
     remarks: dict[Count, Remark] = {}
-    """By rank. Unless the step is audited, only the one with the highest peak."""
-    setup_s: Seconds = 0.0
+    """By rank."""
     timings: dict[Count, Timing] = {}
     """By rank, for the trainers that have given one."""
     checksums: dict[Count, tuple[float, float]] = {}
@@ -407,7 +406,6 @@ class MembershipRequest(Message, frozen=True):
     index: Count
     """Its last record. A learner that is far behind is not admitted."""
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
-    proven: bool = False
     farewell: Parting | None = None
 
 

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from swarmfill.group.events import EVERYTHING, NOTHING, Command, ScrubRange, Stepped
+from swarmfill.group.events import Command, Stepped
 from swarmfill.roots import Table
 
 
@@ -147,13 +147,9 @@ class Apply:
 
 @dataclass(frozen=True)
 class Publish:
-    """Offers the state to joiners.
-
-    Returns whether the `Hash` of `scrub_range`, which follows, has already begun.
-    """
+    """Offers the state to joiners."""
 
     step: int
-    scrub_range: ScrubRange = NOTHING
 
 
 @dataclass(frozen=True)
@@ -202,7 +198,6 @@ class Hash:
     """The root of the trainer's own state. One that was begun earlier will do, unless `fresh`."""
 
     fresh: bool = False
-    scrub_range: ScrubRange = EVERYTHING
 
 
 @dataclass(frozen=True)
@@ -211,6 +206,8 @@ class Seal:
 
     parts_only: bool = False
     """If true, only a guarded state is sealed, and the result for any other is None."""
+    known: bytes = b""
+    """The root that has just verified a load. It seals a state that is not guarded."""
 
 
 @dataclass(frozen=True)

@@ -391,7 +391,7 @@ class Engine:
         self._state_reader.pause()
         yield
         if whole and not self.closed:
-            self._publish(self.life.step, events.NOTHING)
+            self._publish(self.life.step)
 
     def note_ending(self) -> None:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
@@ -489,14 +489,13 @@ class Engine:
                 return skipped
             case effects.Fetch() | effects.Scope() | effects.Check():
                 return self._roll(effect)
-            case effects.Publish(step=step, scrub_range=scrub_range):
-                hashing = self._publish(step, scrub_range)
+            case effects.Publish(step=step):
+                self._publish(step)
                 self._show_differences()
-                return hashing
             case effects.Reseed() if self._reseeder.should_load:
                 self._withdraw()
                 cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
-                self._publish(self.life.step, events.NOTHING)
+                self._publish(self.life.step)
             case effects.Withdraw():
                 self._withdraw()
             case effects.Withhold(step=step):
@@ -540,23 +539,23 @@ class Engine:
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)
-            case effects.Hash(fresh=fresh, scrub_range=scrub_range):
+            case effects.Hash(fresh=fresh):
                 if fresh:
                     self._hasher.drop()
-                return self._hasher.root(self._state, scrub_range)
+                return self._hasher.root(self._state)
             case effects.Seal() if self._sealing:
                 self._sealed_run = self.life.run
                 return self._sealing.seal(self.life.step)
             case effects.Inspect() if self._sealing:
                 return self._sealing.inspect()
-            case effects.Seal(parts_only=parts_only):
-                root = b"" if parts_only else self._hasher.seal(self._state)
+            case effects.Seal(parts_only=parts_only, known=known):
+                root = b"" if parts_only else known or self._hasher.seal(self._state)
                 return effects.Sealed(root) if root else None
             case effects.Inspect():
                 self._hasher.drop()
                 return effects.Sealed(self._hasher.root(self._state))
             case effects.Cost():
-                return self._hasher.cost_s, self._hasher.setup_s
+                return self._hasher.cost_s
             case effects.Witness():
                 return self._witness(effect)
             case effects.Clock(phase=phase):
@@ -748,7 +747,7 @@ class Engine:
         self._versioning.applied(stepped.step, touched)
         return result is SKIPPED
 
-    def _publish(self, step: int, scrub_range: events.ScrubRange) -> bool:
+    def _publish(self, step: int) -> None:
         capture = self._state.capture()
         versions, served = self._versioning.published(step, capture), capture
         if self.life.standing_by:
@@ -760,9 +759,7 @@ class Engine:
         self._published_step, self._repairing = step, False
         if self._sealing and not self._sealing.seals.damaged:
             self.rescue.note_repaired()
-        hashing = self._hasher.published(capture, scrub_range)
         self._tell_figures(step)
-        return hashing
 
     def _tell_figures(self, step: int) -> None:
         figures = {"step": step} | ({"join_s": self.report.join_s} if self.report else {})

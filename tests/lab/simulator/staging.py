@@ -14,8 +14,8 @@ GUARDED = {"claim": "exact", "part_bytes": (1 << 17,) * 8, "hash_s": 4.0}
 
 
 def unsealed(step_s=0.4):
-    """A job whose every step is audited, though its state is too large to be sealed."""
-    return {"step_s": step_s, "hash_s": 0.015 * step_s}
+    """A job in which no worker can find its own flip, so that votes must."""
+    return {"step_s": step_s, "seals": False}
 
 
 def hosts(regions, first=0):
@@ -151,10 +151,23 @@ def stable_standbys(world, names):
 LAB = [Host("w0", nat="A", forwarded=True), Host("w1", nat="A"), Host("w2", nat="A")]
 
 
-def between_audits(hosts, **job):
-    world = group(hosts, hash_s=4.0, transfer_s=0.05, **job)
+def slow_step(world, compute_s=6.0):
+    """Returns early in a step that every trainer takes long over, so no audit comes meanwhile."""
+    usual = {each: each.host for each in world.live()}
+    for each in usual:
+        each.host = replace(each.host, compute_s=compute_s)
+    next_step(world)
+    run_briskly_until(world, lambda: all(each.life.step == view(world).step for each in usual))
+    world.timeline.run(world.job.step_s)
+    for each, host in usual.items():
+        each.host = host
+
+
+def between_audits(hosts, compute_s=6.0, **job):
+    """No worker can find its own flip, and no audit comes for `compute_s`."""
+    world = group(hosts, hash_s=4.0, transfer_s=0.05, seals=False, **job)
     world.timeline.run(8)
-    run_briskly_until(world, lambda: not view(world).audited)
+    slow_step(world, compute_s)
     return world
 
 

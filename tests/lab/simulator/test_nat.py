@@ -180,9 +180,8 @@ def test_a_member_that_is_cut_off_does_not_vouch_alone():
 
 def test_copies_of_the_one_reachable_proven_member_do_not_second_its_flipped_bit():
     def story():
-        world = labs("aBBCC", hash_s=4.0, transfer_s=0.05)
+        world = labs("aBBCC", hash_s=4.0, seals=False, transfer_s=0.05)
         world.network.calls_back = lambda *_: False  # Or the outvoted are soon repaired.
-        run_briskly_until(world, lambda: not view(world).audited)
         next_step(world)
         world.timeline.run(0.05)
         flip(world, "w0")
@@ -190,7 +189,7 @@ def test_copies_of_the_one_reachable_proven_member_do_not_second_its_flipped_bit
         run_briskly_until(world, lambda: joiner.sidecar.donor.held)
         others = [world.workers[f"w{number}"] for number in range(1, 5)]
         assert joiner.state == world.workers["w0"].state != others[0].state
-        others[0].spike = 100.0  # It calls an audit.
+        next_step(world)
         world.timeline.run(5)
         assert all(each.training and each.life.pulls == 1 for each in others)
         assert view(world).proven_members == [

@@ -43,7 +43,6 @@ def assert_the_two_right_proven_members_win(world, neighbors):
     said = listen(world)
     insider = world.join(Host("in", nat="A"), neighbors, standby=True)
     run_briskly_until(world, lambda: insider.sidecar.node.context.root_report)
-    world.workers["w1"].spike = 100.0  # It calls an audit.
     world.timeline.run(10)
     assert not said("fails") and world.workers["w0"].life.pulls == 1
 
@@ -68,7 +67,6 @@ def test_the_seeds_that_once_failed(seed):
 
 def test_a_copy_breaks_no_tie():
     world = between_audits([Host("w0"), Host("w1", "b", nat="B")])
-    next_step(world)
     flip(world, "w0")
     world.join(Host("new"))
     world.timeline.run(20)
@@ -224,7 +222,7 @@ def test_a_second_proven_member_is_asked_with_no_wait_for_a_step():
 
 
 def test_a_sound_outsider_is_not_stopped_for_its_only_witness_whose_apply_is_wrong():
-    world = between_audits(LAB, setup_s=4.0)
+    world = between_audits(LAB)
     world.fault("w0", "has an apply that differs")
     world.workers["w0"].defect = "apply"
     world.job = dataclasses.replace(world.job, transfer_s=1.5)
@@ -361,7 +359,7 @@ def test_nor_does_a_checkpoint_hold_it(standbys):
 
 
 def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_proven_members_flip():
-    world = between_audits(LAB, setup_s=4.0)
+    world = between_audits(LAB, 60.0)
     flip(world, "w0")
     checkpoint = Checkpoint(world, "a", ("w0",))
     world.timeline.run(10)
@@ -380,7 +378,7 @@ def test_an_undialable_proven_member_confirms_a_checkpoint_from_outside(step_s):
 
 @pytest.mark.parametrize("flipped", [False, True])
 def test_an_undialable_proven_member_that_hangs_or_is_wrong_costs_no_checkpoint(flipped):
-    world = between_audits(LAB, setup_s=4.0)
+    world = between_audits(LAB, 60.0)
     flip(world, "w1") if flipped else world.pause("w1", 30.0)
     world.pause("w2", 30.0 * (not flipped))
     checkpoint = Checkpoint(world, "a", ("w0",))
@@ -389,13 +387,13 @@ def test_an_undialable_proven_member_that_hangs_or_is_wrong_costs_no_checkpoint(
 
 
 def test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program():
-    """They are all that it can reach at first, and no routine audit comes to find them."""
+    """They are all that it can reach at first."""
     hosts_ = [Host(f"w{number}", "bbaaaa"[number]) for number in range(6)]
-    world = between_audits(hosts_, setup_s=4.0, discovery=False)
+    world = between_audits(hosts_, discovery=False)
     world.fault("four proven members", "have an apply that differs")
     for each in world.live()[2:]:
         each.defect, each.differs_at = "apply", view(world).step + 1
-    take_steps(world, 2)
+    slow_step(world)
     world.job = dataclasses.replace(world.job, transfer_s=1.0)
     said, joiner = listen(world), world.join(Host("new"), ("w2", "w3", "w4"))
     world.timeline.run(20)

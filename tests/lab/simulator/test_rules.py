@@ -34,6 +34,7 @@ from tests.lab.simulator.staging import (
     group,
     hosts,
     run_briskly_until,
+    slow_step,
     take_steps,
     view,
 )
@@ -185,11 +186,11 @@ def joins_overlap():
 
 
 def nearest_donor_is_corrupt():
-    world = group("abb", hash_s=1.0)  # No audit finds it first.
+    world = group("abb", hash_s=1.0, seals=False)
     take_steps(world, 3)
+    slow_step(world)  # No audit finds it first.
     world.fault("w0", "has a bit flipped")
     world.workers["w0"].flip_bit()
-    take_steps(world, 1)
     world.join(Host("w3"), ["w0", "w1", "w2"])
     world.settle()
 

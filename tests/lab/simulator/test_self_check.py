@@ -6,7 +6,7 @@ import functools
 import pytest
 
 from swarmfill.group.allreduce.round import Round
-from swarmfill.group.events import AUDIT_SHARE, Contribute
+from swarmfill.group.events import Contribute
 from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire
@@ -396,7 +396,7 @@ def test_a_founder_that_flips_twice_keeps_a_right_copy():
 
 
 def test_a_second_proven_member_that_comes_within_reach_during_the_wait_is_asked():
-    world = between_audits(LAB, setup_s=4.0)
+    world = between_audits(LAB, 60.0)
     flip(world, "w0")
     outsider = world.join(Host("out"), ("w0",))
     world.timeline.run(3.5)
@@ -410,27 +410,18 @@ def test_a_second_proven_member_that_comes_within_reach_during_the_wait_is_asked
 
 def test_a_run_whose_juniors_differ_is_recovered_from_its_senior():
     """The operator is asked, and is told whose state the longest-serving proven member holds."""
-    world = group("aa", hash_s=2.0, setup_s=2.0)
+    world = group("aa", hash_s=2.0)
     for number in range(2, 9):
         world.join(Host(f"w{number}", differs_at=30))
     world.fault("the joiners", "have an apply that differs from step 30")
-    run_briskly_until(world, lambda: all(each.step == 31 for each in world.live()))
+    run_briskly_until(world, lambda: all(each.step == 30 for each in world.live()))
     for name in [each for each in view(world).voters if each not in ("w0", "w1")][:5]:
         world.kill(name, silent=True)
     lines = []
     world._tracer = lines.append
     world.settle()
-    (question,) = (line for line in lines if "different programs: w0, w1 at step 31; " in line)
+    (question,) = (line for line in lines if "different programs: w0, w1 at step 30; " in line)
     assert "longest-serving" in question and is_clean(world)
-
-
-def test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes():
-    """An update rewrites all of it, so it cannot be hashed at every step."""
-    world = group("aab", hash_s=0.25)
-    take_steps(world, 6)
-    flip(world, "w1")
-    world.timeline.run(0.25 / AUDIT_SHARE + 2)
-    assert not world.workers["w1"].corrupt and not world.checker.truth.excuses
 
 
 def test_the_judge_sees_an_offer_from_a_damaged_part():

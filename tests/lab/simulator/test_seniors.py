@@ -196,10 +196,10 @@ def parting_while_the_seniors_are_away(monkeypatch, pause_s, **job):
     return asked, view(world)
 
 
-def test_a_senior_with_a_large_state_saves_it_at_the_first_scrub_range_that_differs(monkeypatch):
+def test_a_senior_with_a_large_state_saves_it_at_the_first_step_that_differs(monkeypatch):
     asked, last = parting_while_the_seniors_are_away(monkeypatch, 15.0, hash_s=0.04)
     (step,) = (step for kind, step in asked if kind is effects.Rescue)
-    assert 20 <= step <= 26  # One turn of scrub ranges takes five or six steps.
+    assert step == 20
     assert {each.name for each in last.split} == {*SENIORS} and not last.members
 
 

@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import math
 
 import msgspec
 import pytest
@@ -13,9 +12,9 @@ from swarmfill.group.conduct import Conduct
 from swarmfill.group.leader import proposer, proven_members, selecting
 from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.leader.root_collector import RootCollector
-from swarmfill.group.log.records import View
 from swarmfill.group.node.lifecycle import Requester
 from swarmfill.group.paxos import recovery
+from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.world import World
@@ -35,21 +34,21 @@ from tests.lab.simulator.staging import (
     listen,
     next_step,
     run_briskly_until,
+    slow_step,
     take_steps,
     unsealed,
     view,
 )
 
 
-def between_audits(regions, **job):
+def large_group(regions, **job):
     world = group(regions, hash_s=1.0, **job)
     take_steps(world, 3)
-    assert not view(world).audited
     return world
 
 
 def flipped_bit_makes_a_wild_gradient():
-    world = between_audits("aab")
+    world = large_group("aab")
     world.workers["w1"].wild = True
     next_step(world)
     flip(world, "w1")
@@ -59,8 +58,8 @@ def flipped_bit_makes_a_wild_gradient():
 
 
 def bit_flips_after_the_audits_hash():
-    world = between_audits("aab", setup_s=1.0)
-    run_briskly_until(world, lambda: view(world).audited)
+    world = large_group("aab")
+    next_step(world)
     world.timeline.run(0.15)
     world.workers["w1"].wild = True
     flip(world, "w1")
@@ -73,36 +72,39 @@ def bit_flips_before_any_audit():
     world = World(0, Job(hash_s=1.0))
     world.launch(hosts("a"))
     world.run_until(lambda: world.workers["w0"].training, "the run did not start", look_s=0.01)
-    assert not (view(world).audited or view(world).peaks)
+    assert not view(world).peaks
     world.workers["w0"].wild = True
     flip(world, "w0")
     take_steps(world, 1)
 
 
 def another_program_vouches_for_a_joiner():
-    """Its `apply` matches theirs in its replay, and the next routine audit is far off."""
+    """It copies them before the audit of their first wrong step."""
     world = group("aa", hash_s=2.0, transfer_s=1.0)
     for number in range(2, 5):
         world.join(Host(f"w{number}", "b", differs_at=30))
     world.fault("the joiners", "have an apply that differs from step 30")
-    run_briskly_until(world, lambda: view(world).step == 31)
+    run_briskly_until(world, lambda: view(world).step == 29)
+    world.timeline.run(0.3)
+    slow_step(world)
     misled = world.join(Host("w5", "b", differs_at=30), ("w2", "w3", "w4"))
     run_briskly_until(world, lambda: misled.join_s)
-    assert misled.corrupt and misled.proven
+    assert misled.corrupt and not misled.life.verification.confirmed
     joined_at = view(world).step
     run_briskly_until(world, lambda: misled.lane.dead)
-    # A turn of scrub ranges, at a fifth of each step, is 25.
-    assert view(world).step - joined_at < 30
+    assert view(world).step - joined_at < 3
     take_steps(world, 1)
     assert sorted(view(world).proven_members) == ["w0", "w1"]
 
 
 def checkpoint_is_pulled_among_another_program():
-    world = group("aa", hash_s=2.0, setup_s=2.0)
+    world = group("aa", hash_s=2.0)
     for number in range(2, 6):
         world.join(Host(f"w{number}", "b", differs_at=30))
     world.fault("the joiners", "have an apply that differs from step 30")
-    run_briskly_until(world, lambda: view(world).step == 31)
+    run_briskly_until(world, lambda: view(world).step == 29)
+    world.timeline.run(0.3)
+    slow_step(world)
     checkpoint = Checkpoint(world, "b", ("w2", "w3", "w4"))
     run_briskly_until(world, lambda: checkpoint.pulled)
     assert len(view(world).proven_members) == 6, "an audit came first"
@@ -272,9 +274,10 @@ def standby_replays_an_audit_result_that_was_overturned():
 
 def newcomer_copies_the_founders_flipped_bit():
     """Two right copies, which have no rank, then stand against two wrong ones."""
-    world = group("a", hash_s=1.0)
+    world = group("a", hash_s=1.0, seals=False)
     take_steps(world, 3)
     spares, said = standbys(world, 2), listen(world)
+    slow_step(world, 2.0)
     flip(world, "w0")
     copy = world.join(Host("w1"))
     world.timeline.run(8)
@@ -309,8 +312,9 @@ def sources_die_in_a_repair(**job):
     assert view(world).formers[-1].step >= step and spare.training
 
 
-def hash_once(check, again=False, fresh=False, first=SelfCheck.hash):
-    return first(check)
+def first_root(check, again=False, fresh=False):
+    check.root = model.root_of(Job().first_state)
+    yield from ()
 
 
 def nothing(*_):
@@ -341,14 +345,14 @@ def commonest(view, kinds):
 
 IN_PARTS = functools.partial(sources_die_in_a_repair, part_bytes=(3 << 16,) * 6)
 RULES = {
-    "out of line": (flipped_bit_makes_a_wild_gradient, selecting, "out_of_line", lambda *_: False),
-    "a hash after the gradient": (bit_flips_after_the_audits_hash, SelfCheck, "hash", hash_once),
-    "nothing is usual at first": (
-        bit_flips_before_any_audit,
-        View,
-        "peak_limit",
-        property(lambda view, limit=View.peak_limit.fget: limit(view) if view.peaks else math.inf),
+    "a wild gradient is checked": (
+        flipped_bit_makes_a_wild_gradient,
+        SelfCheck,
+        "inspect",
+        nothing,
     ),
+    "a hash after the gradient": (bit_flips_after_the_audits_hash, SelfCheck, "inspect", nothing),
+    "the first step is audited": (bit_flips_before_any_audit, SelfCheck, "hash", first_root),
     "a copy counts after an audit": (
         another_program_vouches_for_a_joiner,
         VerificationStatus,
@@ -441,13 +445,13 @@ def test_the_story_holds_with_its_rule_and_fails_without(name):
     assert_needs_its_rule(*RULES[name])
 
 
-def test_a_sound_gradient_that_is_out_of_line_is_used_after_one_audit():
-    world = between_audits("aab")
+def test_a_sound_gradient_that_is_out_of_line_is_used_at_once():
+    world = large_group("aab")
     next_step(world)
     world.timeline.run(0.3)
     world.workers["w1"].spike, first = 100.0, view(world)
     take_steps(world, 6)
-    assert view(world).index - first.index == view(world).step - first.step + 1
+    assert view(world).index - first.index == view(world).step - first.step
     assert all(len(contributors(world, first.step + n)) == 3 for n in range(1, 5))
 
 

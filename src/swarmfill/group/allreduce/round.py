@@ -240,14 +240,12 @@ class Round:
 
     def _last_word(self) -> dict[int, Remark]:
         context, told = self._context, self._context.root_report
-        if not (told and told.root and told.step == context.view.step and context.view.audited):
+        if not (told and told.root and told.step == context.view.step):
             return {}
         rank = context.topology.rank[context.me.name]
         return {rank: Remark(0.0, told.lineage, told.parts, told.root)}
 
     def _encode(self, total: Sum, remarks: dict[int, Remark]) -> tuple[Part, Payload]:
-        if remarks and not self._context.view.audited:
-            remarks = dict([max(remarks.items(), key=lambda each: each[1].peak)])
         part, payload = total.encode(self.number)
         return msgspec.structs.replace(part, remarks=remarks), payload
 

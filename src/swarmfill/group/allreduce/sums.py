@@ -62,8 +62,6 @@ class Sum:
         """Ranks whose states have been through their own `apply`."""
         self.hash_s = 0.0
         """How long the slowest contributor takes to hash its state."""
-        self.setup_s = 0.0
-        """The most that any of them needs for a scrub range, however narrow."""
         self.notes: dict[int, bytes] = {}
         self.timings: dict[int, Timing] = {}
         self.checksums: dict[int, checksums.Entry] = {}
@@ -78,7 +76,7 @@ class Sum:
     ) -> Sum:
         total, payload, flaw = cls(reduction), contribution.payload, contribution.flaw
         total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
-        total.applied, total.setup_s = contribution.applied << rank, contribution.setup_s
+        total.applied = contribution.applied << rank
         total.notes = {rank: contribution.note} if contribution.note else {}
         timing = Timing(contribution.next_length, contribution.period_s)
         total.timings = {} if timing == Timing() else {rank: timing}
@@ -89,9 +87,7 @@ class Sum:
             if contribution.weight != 1:
                 piece = _scaled(payload, contribution.weight)
         length = contribution.length if flaw else len(payload)
-        kind = Kind(
-            contribution.root or contribution.scrub_root, length if total._mean else 0, flaw
-        )
+        kind = Kind(contribution.root, length if total._mean else 0, flaw)
         pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
         total._put(kind, _Lot(1 << rank, pieces, striped))
         return total
@@ -107,7 +103,7 @@ class Sum:
     ) -> Sum:
         total, offset = cls(reduction, bits.unpack(part.skipped, size)), 0
         total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
-        total.applied, total.setup_s = bits.unpack(part.applied, size), part.setup_s
+        total.applied = bits.unpack(part.applied, size)
         total.notes, total.timings = dict(part.notes), dict(part.timings)
         total.checksums = dict(part.checksums)
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
@@ -142,7 +138,6 @@ class Sum:
             self.timings |= other.timings
             self.checksums |= other.checksums
             self.hash_s = max(self.hash_s, other.hash_s)
-            self.setup_s = max(self.setup_s, other.setup_s)
             for kind, lot in other._lots.items():
                 pieces = {
                     rank: _Piece(weight, _frozen(data) if keep else data)
@@ -163,7 +158,6 @@ class Sum:
         part = msgspec.structs.replace(
             part,
             notes=dict(self.notes),
-            setup_s=self.setup_s,
             timings=dict(self.timings),
             checksums=dict(self.checksums),
         )

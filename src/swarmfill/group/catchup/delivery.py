@@ -180,7 +180,6 @@ class Delivery:
             size=len(view.slots),
             members=view.worker_count,
             shortfall_rank=turn,
-            audited=view.audited,
             logged=view.logged_root,
             length=view.length,
             elders=_elders(view, name) if self.member and seated else None,
@@ -240,8 +239,5 @@ def _stepped(before: View, update: Update, entry: Entry) -> Stepped:
         departed=tuple(dict.fromkeys(departed)),
         arrived=tuple(entry.record.ranked),
         farewells=before.farewells | entry.record.farewells,
-        peak_limit=entry.view.peak_limit,
-        scrub_range=entry.view.scrub_range,
-        scrub_root=update.scrub_root,
         root=update.root,
     )

@@ -19,7 +19,6 @@ from swarmfill.group.leader.handover import Closing, Founding
 from swarmfill.group.leader.proven_members import ProvenMembers, ProvenSet
 from swarmfill.group.leader.roll_call import RollCall
 from swarmfill.group.leader.root_collector import RootCollector
-from swarmfill.group.leader.scrub import ScrubPlan, ScrubPlanner
 from swarmfill.group.leader.slow_links import SlowLinks
 from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.group.log.records import SEASONING_STEPS, Member, Payload, Record, Update, digest
@@ -89,7 +88,6 @@ class Leader:
         self._dissents: dict[str, Dissent] = {}
         """Those that have yet to be logged, by name."""
         self._closing, self._founding = Closing(context), Founding(context)
-        self._scrub_planner = ScrubPlanner(context)
         self._quorate_since: float | None = -math.inf
         self._ruled: tuple[object, selecting.Selection | selecting.Undecided] | None = None
         """The inputs of the last selection, and its result."""
@@ -151,8 +149,7 @@ class Leader:
             for name, pending in self._requests.items()
             if now - pending.last_at < _REQUEST_S and self._open(pending.request)
         }
-        audit = self._calls_audit(round)
-        may_step = not (audit or view.stage is Stage.ENDED or self._is_reseating())
+        may_step = not (view.stage is Stage.ENDED or self._is_reseating())
         selection = self._rule(round) if may_step else None
         if handover := self._closing.next_stage(selection, round.collection.contributors):
             selection = None
@@ -165,7 +162,7 @@ class Leader:
             self._once_summed(round, selection, ballot) if selection and lift is None else None
         )
         stepping = selection is not None
-        urgent = view.proposer != context.me.name or audit or self._proven_members.outdated(round)
+        urgent = view.proposer != context.me.name or self._proven_members.outdated(round)
         undialable = self.reports.undialable()
         disputed = self.reports.disputed(self.inquiry.suspects)
         audit_result = selection.audit_result if selection else self._early_audit_result(round)
@@ -210,9 +207,7 @@ class Leader:
         update: Update | None = None
         payload: Payload = b""
         if selection:
-            plan = self._plan(round, selection, {*unproven} - gone, ranked)
-            ranked = plan.ranked if staying else ranked
-            update, payload = self._reduce(round, selection, plan)
+            update, payload = self._reduce(round, selection)
         slow = tuple(name for name in slow if name in staying)
         undialable = tuple(name for name in undialable if name not in gone)
         if links:  # One that stands aside is still named, for as long as it is an outcast.
@@ -245,7 +240,6 @@ class Leader:
             joining=self._joining(members) if stepping else (),
             acting=acting,
             stateless=stateless,
-            audit=audit,
             lift=lift,
             undialable=undialable,
             farewells=self._farewells(removed),
@@ -363,14 +357,6 @@ class Leader:
         awaited = context.active & ~collection.covered & ~self._mask(self.inquiry.given_up)
         return bool(collection.contributors) and not awaited
 
-    def _calls_audit(self, round: Round) -> bool:
-        view, collection = self._context.view, round.collection
-        if view.stage >= Stage.DRAINED:
-            return not view.audited
-        return self._complete(round) and selecting.needs_audit(
-            view, collection.total(), collection.remarks
-        )
-
     def _early_audit_result(self, round: Round) -> AuditResult | None:
         """A slow step's roots are logged before it ends, so that no join has to wait for that."""
         view = self._context.view
@@ -434,9 +420,7 @@ class Leader:
         )
 
     def _in_doubt(self, selection: selecting.Selection) -> bool:
-        return self._context.view.audited and (
-            selection.doubtful or self._root_collector.disputed()
-        )
+        return selection.doubtful or self._root_collector.disputed()
 
     def _keeps_newcomers_waiting(self, round: Round) -> bool:
         """The only trainer with a rank may hang, and no other shows how long a step should take.
@@ -474,22 +458,7 @@ class Leader:
             f"another answers or is stopped. Waiting for: {', '.join(names)}"
         )
 
-    def _plan(
-        self,
-        round: Round,
-        selection: selecting.Selection,
-        unproven: Collection[str],
-        asking: Collection[str],
-    ) -> ScrubPlan:
-        proven = {name: self._requests[name].request.proven for name in asking}
-        total = round.collection.total()
-        return self._scrub_planner.plan(
-            total, selection, unproven, proven, self._root_collector.disputed()
-        )
-
-    def _reduce(
-        self, round: Round, selection: selecting.Selection, plan: ScrubPlan
-    ) -> tuple[Update, Payload]:
+    def _reduce(self, round: Round, selection: selecting.Selection) -> tuple[Update, Payload]:
         total = round.collection.total()
         # One whose values were lost on the way counts as having given nothing.
         lost = total.kinds()[selection.kind] & ~selection.used if selection.kind else 0
@@ -497,23 +466,19 @@ class Leader:
         striped = selection.used and self._context.view.is_striped(selection.length)
         summed = round.attempts.headway.summed if striped else None
         payload, hashed = summed or (payload, digest(payload))
-        unlogged = self._context.view.audited and not selection.audit_result
         update = Update(
             contributors=bits.pack(selection.used),
             weight=weight,
             sizes=sizes,
             digest=hashed,
             length=selection.length,
-            audit=plan.audit,
             unused=bits.pack(total.contributors & ~selection.used & ~lost),
             rejected=bits.pack(selection.rejected),
             nonfinite=bits.pack(selection.nonfinite),
             declared=bits.pack(selection.declared),
             notes={rank: note for rank, note in total.notes.items() if not lost >> rank & 1},
-            peak=plan.peak,
-            scrub_root=plan.scrub_root,
-            scrub_width=plan.scrub_width,
-            root=selection.kind.root if selection.kind and unlogged else b"",
+            peak=selection.peak,
+            root=selection.kind.root if selection.kind and not selection.audit_result else b"",
             next_length=selecting.next_length(
                 self._context.view, self._context.proven_ranks, total
             ),

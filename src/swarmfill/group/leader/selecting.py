@@ -76,12 +76,6 @@ def out_of_line(view: View, remarks: Mapping[int, Remark]) -> bool:
     return highest == math.inf or highest > view.peak_limit
 
 
-def needs_audit(view: View, total: Sum, remarks: Mapping[int, Remark]) -> bool:
-    """Scrub ranges differ, or a gradient may come from a flipped bit and be the ruin of all."""
-    differ = len({kind.root for kind in total.kinds()}) > 1
-    return not view.audited and (differ or out_of_line(view, remarks))
-
-
 def early_audit_result(view: View, claims: Sequence[Claim]) -> AuditResult | None:
     """One that needs no gradients: everybody who is heard agrees, and nobody could overturn it."""
     finding = _weigh(view, claims)
@@ -97,25 +91,22 @@ def select(
     others: Sequence[Claim] = (),
     skipped: int = 0,
 ) -> Selection | Undecided:
-    """The step must need no audit. `others` have given their roots of it, and no gradient.
+    """`others` have given their roots of the step, and no gradient.
 
     The `skipped` ranks are alive, and have said that their trainers are late.
     """
     kinds, unheard = total.kinds(), proven_ranks & ~total.contributors
-    choice: _Choice | Undecided = _Choice(next((kind.root for kind in kinds), b""))
-    damaged = False
-    if view.audited:
-        hung = {n: r for n, r in remarks.items() if r.root and not total.contributors >> n & 1}
-        sealed = [Claim(view.slots[n], r.root, False, r.lineage, r.parts) for n, r in hung.items()]
-        claims = [*_claims(view, total, remarks), *sealed, *others]
-        silent = unheard & ~sum(1 << rank for rank in hung)
-        suspect = out_of_line(view, remarks) or any(each.lineage.changed for each in claims)
-        finding = _weigh(view, claims)
-        choice, damaged = _choose_root(view.step, finding, silent, suspect), finding.damaged
-        if not isinstance(choice, Undecided) and _has_two_seniors(view, silent & skipped):
-            return Undecided("whether their program is the run's", silent & skipped, False)
+    hung = {n: r for n, r in remarks.items() if r.root and not total.contributors >> n & 1}
+    sealed = [Claim(view.slots[n], r.root, False, r.lineage, r.parts) for n, r in hung.items()]
+    claims = [*_claims(view, total, remarks), *sealed, *others]
+    silent = unheard & ~sum(1 << rank for rank in hung)
+    suspect = out_of_line(view, remarks) or any(each.lineage.changed for each in claims)
+    finding = _weigh(view, claims)
+    choice = _choose_root(view.step, finding, silent, suspect)
     if isinstance(choice, Undecided):
         return choice
+    if _has_two_seniors(view, silent & skipped):
+        return Undecided("whether their program is the run's", silent & skipped, False)
     sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
     differing = total.contributors & ~sum(sound.values())
     length: int | None = 0
@@ -126,9 +117,8 @@ def select(
     elif view.reduction != "gather" and view.acting:
         length = _length_without_proven_members(view, sound)
     elif view.reduction != "gather":
-        matched = total.contributors if view.audited else total.proven
         voting = proven_ranks & ~differing & ~_abstaining(view, sound, proven_ranks)
-        length = _choose_length(sound, view.length, voting, matched)
+        length = _choose_length(sound, view.length, voting, total.contributors)
         if length is None and unheard:
             return Undecided("whether the gradients' length has changed", unheard)
 
@@ -142,9 +132,7 @@ def select(
     chosen = Kind(choice.root or b"", length, Flaw.NONE)
     used = sound.get(chosen, 0)
     peaks = [remarks.get(rank, Remark()).peak for rank in bits.ranks(used)]
-    seatable = (
-        total.proven | total.applied if choice.audit_result else total.proven * (not view.audited)
-    )
+    seatable = total.proven | total.applied if choice.audit_result else 0
     return Selection(
         length=view.length if length is None else length,
         kind=chosen if used else None,
@@ -158,7 +146,7 @@ def select(
         nonfinite=ranks_with(lambda kind: kind.flaw in (Flaw.NONFINITE, Flaw.DECLARED)),
         declared=ranks_with(lambda kind: kind.flaw is Flaw.DECLARED),
         peak=max(filter(math.isfinite, peaks), default=None),
-        damaged=damaged,
+        damaged=finding.damaged,
     )
 
 

@@ -32,8 +32,6 @@ class TrainerWatch:
         self.contribution: Contribute | None = None
         self.alive = False
         """It has asked for a rank since it was admitted."""
-        self.proven = False
-        """When it asked, its `apply` had matched the group's."""
         self.absent = False
         """It is not waited for until it stirs."""
         self.repairing = False
@@ -72,8 +70,8 @@ class TrainerWatch:
         self._repaired_step = min(self._repaired_step, head) if ending else math.inf
         self.repairing &= step < min(head, self._repaired_step)
 
-    def asked_for_rank(self, member: bool, proven: bool) -> None:
-        self.alive, self.proven = member, proven
+    def asked_for_rank(self, member: bool) -> None:
+        self.alive = member
 
     def forget(self) -> None:
         """The worker is no longer a member."""

@@ -105,7 +105,7 @@ class Requester:
         context, waited_for = self._context, self._stalls.current.cause == "jury"
         has_say = context.ranked or context.me.name in context.view.proven_members
         view, report = context.view, context.root_report
-        if not (self._trainer.repairing and has_say and view.audited):
+        if not (self._trainer.repairing and has_say):
             self._decided_step = view.step
         # Steps may also go on with no result, for want of its root, and then nobody is proven.
         since = max(self._decided_step, view.roots.step, report.step if report else 0)
@@ -128,7 +128,6 @@ class Requester:
             holder.incarnation if holder else None,
             context.view.index,
             REQUEST_HOPS,
-            self._trainer.proven,
             self.farewell,
         )
         self.pass_on(replica, request)

@@ -184,8 +184,8 @@ class Node:
                 self._send_motions()
             case events.Stranded():
                 self._strand(command)
-            case events.Alive(proven=proven):
-                self._trainer.asked_for_rank(context.member, proven)
+            case events.Alive():
+                self._trainer.asked_for_rank(context.member)
             case events.Applied(step=step, pulling=pulling):
                 if not pulling:  # Or the group would wait for a member that is in mid-repair.
                     self._caught_up_to(step)
@@ -439,7 +439,7 @@ class Node:
                 self.replica.round.superseded = True
             self._trainer.contributed(contribution)
         else:
-            self._trainer.asked_for_rank(self.context.member, contribution.proven)
+            self._trainer.asked_for_rank(self.context.member)
 
     def _enter(self, phase: Phase) -> None:
         if phase is not self.phase and phase not in TRANSITIONS[self.phase]:

@@ -263,8 +263,8 @@ class LogReplica:
             self._next_round(record)
 
     def _next_round(self, record: Record) -> None:
-        again = record.audit or record.lift is not None
-        opening, recalled = not (record.update or again), again and self._context.view.audited
+        recalled = record.lift is not None
+        opening = not (record.update or recalled)
         self.round = Round(self._context, self._trainer, opening, recalled)
         self._trainer.restart()
         early, self._early = self._early, {}

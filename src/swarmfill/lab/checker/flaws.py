@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterator
 
 from swarmfill.lab.checker.conditions import (
@@ -14,13 +13,8 @@ from swarmfill.lab.checker.conditions import (
 )
 from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.history import Committed, History, Offered
-from swarmfill.lab.run import Run, Stage
+from swarmfill.lab.run import Run
 
-AUDIT_SHARE = 0.02
-HASH_BYTES_PER_S = 1e9
-HASH_TENSOR_S = 50e-6
-STARVED_FACTOR = 5
-"""Cautious costs of hashing a state, so that the checker expects no audit that is too dear."""
 WAITING_STEPS = 10
 """A member was left behind if the group made this many steps without it."""
 
@@ -37,7 +31,7 @@ def unusable_gradients(run: Run) -> Iterator[Violation]:
 
 
 def gradients_of_wrong_states(run: Run) -> Iterator[Finding]:
-    """A gradient from a wrong state counts only until the next audit that 2% of the time allows."""
+    """No gradient from a wrong state counts."""
     for history in run.histories:
         for used in _used_by_spell(run, history):
             start_s, end_s = used[0].at_s, used[-1].at_s
@@ -47,8 +41,6 @@ def gradients_of_wrong_states(run: Run) -> Iterator[Finding]:
                 message = "an offer from a part with a flipped bit was used"
                 yield Violation(Promise.ONE_HISTORY, history.host, used[0].step + 1, message)
                 continue
-            elif len(used) <= _window_steps(run.stage):
-                reason = "a state of this size may be audited less often than every step"
             elif no_sound_majority(run, end_s):
                 reason = "the lab had corrupted half of the members"
             elif not Conditions(run, run.stage).calm(start_s, end_s):
@@ -101,11 +93,3 @@ def _used_by_spell(run: Run, history: History) -> Iterator[list[Offered]]:
             used = []
     if used:
         yield used
-
-
-def _window_steps(stage: Stage) -> int:
-    scenario = stage.scenario
-    hash_s = scenario.state_bytes / HASH_BYTES_PER_S + scenario.tensor_count * HASH_TENSOR_S
-    hash_s *= STARVED_FACTOR if stage.machine_limited else 1
-    steps = 1000 * hash_s / AUDIT_SHARE / max(scenario.step_ms, 1)
-    return 0 if steps <= 1 else math.ceil(steps) + 1

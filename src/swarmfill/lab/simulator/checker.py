@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import array
-import math
 
 from swarmfill.errors import JoinRefused, NotReproducible
 from swarmfill.group import bits, events
@@ -14,7 +13,6 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.observed import Holder, Process, Scene
 from swarmfill.lab.simulator.part_checker import PartChecker
-from swarmfill.lab.simulator.scrub_checker import ScrubChecker
 from swarmfill.lab.simulator.truth import Run, Truth
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
@@ -45,13 +43,12 @@ class Checker:
         """The wrong states that workers have had on offer, and whose `apply` gave each."""
         self._offerers: dict[tuple[int, model.Blocks], set[str]] = {}
         """Of each wrong state."""
-        self._unchecked: dict[tuple[bytes | None, str, int], str] = {}
-        """The gradients from wrong states that must not count, and why."""
-        self._scrub_ranges = ScrubChecker()
-        self._misled: set[Process] = set()
-        """They have copied another program's state, and given no root since."""
+        self._unchecked: set[tuple[bytes | None, str, int]] = set()
+        """The gradients from wrong states that went out with another state's root."""
         self._on_one_word: dict[Process, str] = {}
         """Wrong copies that have yet to be compared with a second proven member's."""
+        self._unseconded: dict[Process, str] = {}
+        """Those of them that had no answer, and whose `join` has yet to return."""
         self._silent: dict[Process, tuple[bytes, int, model.Blocks]] = {}
         """The right state of each silent proven member from which another program has gone on."""
         self._dissents: dict[events.Dissent, tuple[int, model.Blocks]] = {}
@@ -84,22 +81,17 @@ class Checker:
         elif isinstance(command, events.Admit):
             self._check_state(worker, worker.life.run, worker.life.step, "1: asked for admission")
             self._verified.add(worker.name)
-        elif isinstance(command, events.RootReport) and command.root:
-            self._misled.discard(worker)
         elif isinstance(command, events.Contribute) and command.payload and worker.life.member:
             gradients = self._gradients.setdefault((worker.name, command.step), [])
             gradients.append((command.weight, command.payload))
             offer = (worker.life.run, worker.name, command.step)
             self._offered.setdefault(offer, set()).add(command.root)
-            self._unchecked.pop(offer, None)
-            self._scrub_ranges.offered(offer, worker.state)
-            if worker.corrupt and command.root != model.root_of(worker.state):
-                if model.WILD_PEAK <= command.peak < math.inf:
-                    self._unchecked[offer] = "it was far out of line"
-                elif worker in self._misled and not command.root:
-                    self._unchecked[offer] = "no audit had compared its copy"
-            if command.root:
-                self._misled.discard(worker)
+            # A guarded state's gradient is made from one part, and only that one is checked.
+            is_tainted = command.peak >= model.WILD_PEAK or not self._world.job.guarded
+            if worker.corrupt and is_tainted and command.root != model.root_of(worker.state):
+                self._unchecked.add(offer)
+            else:
+                self._unchecked.discard(offer)
 
     def rescued(self, worker: Process) -> None:
         self._silent.pop(worker, None)
@@ -114,6 +106,7 @@ class Checker:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
         self._on_one_word.pop(worker, None)
+        self._unseconded.pop(worker, None)
         self._silent.pop(worker, None)
         self.truth.pedigrees.loaded(worker, step)
         self._loads[worker] = step, worker.state
@@ -122,7 +115,6 @@ class Checker:
             if self._is_from_another_program(run, step, worker):
                 self.truth.concede(what, Doubt.UNHEARD)
                 worker.corrupt = True
-                self._misled.add(worker)
             elif (step, worker.state) in self._wrong and _began_from(run):
                 worker.corrupt, self._on_one_word[worker] = True, what
             elif (step, worker.state) in self._wrong and self._may_ask_second(run, worker):
@@ -156,7 +148,10 @@ class Checker:
             and not any(map(world.troubled, run.view.members.keys() | {worker.name}))
         ):
             raise Violation(f"{what}, though {seconds[0]} could have been asked")
-        self.truth.copied(run, worker, worker.step, what)
+        if worker.life.is_joining and not worker.standby:
+            self._unseconded[worker] = what
+        else:
+            self.truth.copied(run, worker, worker.step, what)
 
     def saved(self, checkpoint: Holder, outcome: Pulled | JoinRefused) -> None:
         """A checkpoint is of one step, and wrong only if all who vouched for it were."""
@@ -242,6 +237,9 @@ class Checker:
     def joined(self, worker: Process) -> None:
         """Promise 5: on healthy links a join is quick, and needs no second attempt."""
         job = self._world.job
+        if (what := self._unseconded.pop(worker, "")) and worker.corrupt and not worker.flips:
+            run = self.runs[worker.life.run or b""]
+            self.truth.concede(what, self.truth.could_copy(run, worker, worker.step, what))
         if self.calm and self.step_times and worker.began_at > self.step_times[0]:
             # The freezes of joins that overlap queue up.
             limit_s = _JOIN_S + job.transfer_s + 3 * job.freeze_s
@@ -367,26 +365,19 @@ class Checker:
                 raise Violation(f"a wrong step {step} that no fault explains won its audit")
             truth.ruled(run, before, audit_result)
         names = [before.slots[rank] for rank in bits.ranks(used)]
-        if update and (agreed := self._scrub_ranges.stepped(run, before, update, names)):
-            # Those that hold a state which gave the group's scrub range cannot be found by it.
-            self._misled -= {w for w in self._misled if w.name in names or w.state in agreed}
-            if len(agreed) == 1 and not truth.copies(run):  # Nobody is left to call an audit.
-                truth.concede(f"a wrong state passed the scrub range of step {step}", Doubt.GONE)
-                truth.adopt(run, step, agreed.pop())
         for name in names:
             what = f"step {step + 1} uses a gradient from {name}'s wrong state"
             roots = self._offered.get((before.run, name, step), {b""})
             states = [model.state_of(root) for root in roots if root]
-            if before.audited and not any(run.is_right(step, each) for each in states):
+            if not any(run.is_right(step, each) for each in states):
                 if silent := truth.seem_dead(run, before, record, (step, states[0])):
                     truth.concede(what, Doubt.SILENT)
                     self._expect_rescues(run, step, silent)
                 else:
                     truth.excuse(what, run, before, (step, states[0]), truth.has_spoken)
-            if why := self._unchecked.get((before.run, name, step)):
-                raise Violation(f"{what}, though {why}")
-            if before.audited:  # If it counts from a checked state, it is the new usual.
-                self._world.workers[name].wild = False
+            if (before.run, name, step) in self._unchecked:
+                raise Violation(f"{what}, which was not checked after the gradient was computed")
+            self._world.workers[name].wild = False  # It has counted, so it is the new usual.
         usual = (None, before.length, model.GRADIENT.size)
         if update and before.reduction == "mean" and update.length not in usual:
             members = (self._world.workers[name] for name in before.members)
@@ -397,7 +388,7 @@ class Checker:
             self._world.rebuild()
 
     def _expect_rescues(self, run: Run, step: int, silent: list[Process]) -> None:
-        """Of the first such step. A scrub range may show them an earlier one."""
+        """Of the first such step."""
         for worker in {*silent} - run.warned:
             self._silent[worker] = run.view.run, step, run.states[step]
         run.warned.update(silent)

@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from swarmfill.group.events import EVERYTHING, FULL_PASS, Contribute, Flaw, Reduction, ScrubRange
+from swarmfill.group.events import Contribute, Flaw, Reduction
 from swarmfill.transfer.division import COMMON
 
 Blocks = tuple[int, ...]
@@ -60,8 +60,9 @@ class Job:
     freeze_s: float = 0.02
     """A donor's copy of the whole state takes so long."""
     hash_s: float = 0.001
-    """What trainers say that a root costs them, which sets how often they are audited."""
-    setup_s: float = 0.0
+    """What trainers say that a root costs them."""
+    seals: bool = True
+    """Without it no step has a seal, as when other weights are swapped in. Only votes decide."""
     transfer_s: float = 0.2
     """The whole state takes so long on a joiner's link."""
     shared_uplink: bool = False
@@ -141,18 +142,9 @@ def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | Non
     )
 
 
-def root_of(state: Blocks, scrub_range: ScrubRange = EVERYTHING) -> bytes:
+def root_of(state: Blocks) -> bytes:
     """The blocks' checksums end to end, so that a root also checks each block."""
-    if scrub_range != EVERYTHING:
-        state = tuple(
-            block * covers(scrub_range, place, len(state)) for place, block in enumerate(state)
-        )
     return struct.pack(f"={len(state)}Q", *state)
-
-
-def covers(scrub_range: ScrubRange, place: int, count: int) -> bool:
-    """A block is one point of a turn, like a single wrong bit, which is the hardest to find."""
-    return any(start <= place * FULL_PASS // count < stop for start, stop in scrub_range.runs())
 
 
 def state_of(root: bytes) -> Blocks:

@@ -25,6 +25,7 @@ from swarmfill.transfer.division import COMMON
 from swarmfill.transfer.report import Pulled
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
+from swarmfill.worker.life.auditing import CHEAP_HASH_S
 
 _APPLY_S = 0.004
 _BACKLOG_BYTES = 1 << 20
@@ -96,8 +97,6 @@ class Worker:
         self._wait = 0
         """Counts the effects, so that a late timeout wakes nothing."""
         self._receiving = False
-        self._hashed: dict[events.ScrubRange, model.Blocks] = {}
-        """What a hash that runs beside the computing of the gradient has seen."""
         self._kept: tuple[model.Blocks, int] | None = None
         self.pulls: Pulls = Pulls(world, self)
         self._flow = self._program(founding_size)
@@ -160,9 +159,10 @@ class Worker:
         return bool(strikes) and not (self.proven or outdated)
 
     @property
-    def _is_small(self) -> bool:
-        job = self._world.job
-        return job.hash_s <= events.SEAL_SHARE * max(job.step_s, self.host.compute_s)
+    def _must_seal(self) -> bool:
+        job, life = self._world.job, self.life
+        may_skip = life.standing_by and job.hash_s > CHEAP_HASH_S
+        return job.seals and (life.check.is_sealed or not may_skip)
 
     def describe(self) -> str:
         node = self.sidecar.node
@@ -273,16 +273,13 @@ class Worker:
                 self._checkable &= self._world.job.guarded
                 self.state_reader.change(stepped, functools.partial(self._apply, stepped, parts))
                 return _BLOCKED
-            case effects.Publish(step=step, scrub_range=scrub_range):
+            case effects.Publish(step=step):
                 job = self._world.job
-                early = scrub_range.width and job.hash_s > events.AUDIT_SHARE * job.step_s
-                self._hashed = {scrub_range: self.state} if early else {}
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
                 self.state_reader.publish(step)
                 self._strikes_when_published = self.life.verification.strikes
-                self._checkable = job.guarded or (self._has_applied and self._is_small)
-                return bool(early)
+                self._checkable = job.guarded or (self._has_applied and self._must_seal)
             case effects.Withdraw():
                 if self._is_struck and not donor.held:
                     self.owed &= not self.damaged
@@ -303,20 +300,19 @@ class Worker:
                 self._kept = None
             case effects.Rescue():
                 self._world.checker.rescued(self)
-            case effects.Hash(fresh=fresh, scrub_range=scrub_range):
-                hashed, self._hashed = {} if fresh else self._hashed, {}
-                return model.root_of(hashed.get(scrub_range, self.state), scrub_range)
+            case effects.Hash():
+                return model.root_of(self.state)
             case effects.Seal() if self._world.job.guarded:
                 return self.sealing.seal()
             case effects.Inspect() if self._world.job.guarded:
                 return self.sealing.inspect()
-            case effects.Seal(parts_only=parts_only):
-                if self._is_small and not parts_only:
-                    return effects.Sealed(model.root_of(self.state))
+            case effects.Seal(parts_only=parts_only, known=known):
+                if self._world.job.seals and not parts_only:
+                    return effects.Sealed(known or model.root_of(self.state))
             case effects.Inspect():
                 return effects.Sealed(model.root_of(self.state))
             case effects.Cost():
-                return self._world.job.hash_s, self._world.job.setup_s
+                return self._world.job.hash_s
             case (
                 effects.Pull()
                 | effects.Fetch()
@@ -342,7 +338,7 @@ class Worker:
         if job.guarded:
             self.sealing.before_apply(stepped.payload)
         self.state = model.applied(job, self.state, stepped.payload, scope)
-        self.step, self._hashed = stepped.step, {}
+        self.step = stepped.step
         if self.differs_at is not None and self.step >= self.differs_at:
             self.defect = "apply"
         place = (self.differs_at or self.serial) % len(job.part_group_bytes)
@@ -414,7 +410,7 @@ class Worker:
     # Pulling.
 
     def pinned(self, run: bytes, step: int, sources: Sequence[str], _: int) -> None:
-        self._hashed, self._checkable, self._has_applied = {}, False, False
+        self._checkable = self._has_applied = False
         self.state_reader.withdraw()
         self.state_reader.tracker.unloaded()
         self.sealing.clear()

@@ -1,7 +1,7 @@
 """A worker's check of its own state: the root that it computed, and whether it still has that.
 
-The first root of a step is the seal. It is taken just after `apply` if the state is guarded or
-small, and checked before each gradient and each update. A large state has one only if audited.
+The first root of a step is the seal. It is taken just after `apply`, and checked before each
+gradient is sent and before each update.
 """
 
 from __future__ import annotations
@@ -35,11 +35,10 @@ class SelfCheck:
         self.damage: tuple[effects.Damage, ...] = ()
         """`parts` and `damage` are those of the latest `effects.Sealed`."""
         self.is_sealed = False
-        """Whether the state can be checked again at any moment, at little cost."""
+        """Whether this step has a seal. It has none if other weights were swapped in, or if a
+        standby is catching up."""
         self.is_due = False
         """Whether the state is sealed, and no audit result has yet had it checked at this step."""
-        self.is_beside = False
-        """This step is being hashed beside the computing of its gradient."""
         self._early = False
         """Whether the seal was taken just after `apply`."""
         self._applied = self._spoiled = self._lent = False
@@ -119,10 +118,6 @@ class SelfCheck:
         self._seal, self._spoiled = b"", False
         self._take_seal(sealed)
 
-    def began_hash(self) -> None:
-        self.is_beside = True
-        self._early |= self._applied and not self.root
-
     def accepted(self, step: int) -> None:
         """Notes that an audit has logged the state's present root as the right one."""
         if self.changed:
@@ -134,7 +129,7 @@ class SelfCheck:
 
     def seal(self, parts_only: bool = False) -> _Flow[None]:
         """Seals the state after a load. With `parts_only`, only a guarded state is sealed."""
-        if not self.is_sealed and (sealed := (yield effects.Seal(parts_only))):
+        if not self.is_sealed and (sealed := (yield effects.Seal(parts_only, self.root))):
             self._take_seal(sealed)
 
     def seal_first(self) -> _Flow[None]:
@@ -167,4 +162,4 @@ class SelfCheck:
 
     def _forget(self) -> None:
         self.root = self._seal = b""
-        self.is_sealed = self.is_due = self.is_beside = self._early = False
+        self.is_sealed = self.is_due = self._early = False

@@ -65,10 +65,10 @@ class VerificationStatus:
         copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed, idle=idle)
         return self._check.described(copied)
 
-    def is_unchecked(self, has_trained: bool = True) -> bool:
-        """Whether this worker's gradients may count only on an audited step."""
-        is_sure = self.confirmed and (self.proven or not has_trained)
-        return self.disputes or self._check.changed or not is_sure
+    @property
+    def is_sure(self) -> bool:
+        """Whether audits have confirmed both the copy and `apply`, and nothing has changed."""
+        return self.confirmed and self.proven and not (self.disputes or self._check.changed)
 
     @property
     def is_overruled(self) -> bool:
@@ -123,12 +123,6 @@ class VerificationStatus:
         if audit:  # Unlike one proven member's word, an audit result is the same for everybody.
             self._since, self.confirmed = min(self._since, step), True
         if applied:
-            self.strikes, self.proven = 0, True
-
-    def scrubbed(self, step: int, is_proof: bool) -> None:
-        """Records that the scrub ranges from `step` on have matched, and have covered the state."""
-        self.confirmed, self._matched = True, max(self._matched, step)
-        if is_proof:
             self.strikes, self.proven = 0, True
 
     @property

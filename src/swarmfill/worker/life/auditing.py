@@ -14,6 +14,9 @@ from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__package__)
 
+CHEAP_HASH_S = 0.02
+_CHECKED_STEPS = 10
+"""A standby that is behind checks one in so many steps."""
 _SUCCESSOR_S = 5.0
 UNHEARD_STEPS, _UNHEARD_S = 10, 10.0
 """How long a dispute may go unheard. A leader that hears of one holds an audit within two steps."""
@@ -38,12 +41,21 @@ class Auditing:
             yield from self._withhold()
             return
         life.custody.offered = Copy(life.run or b"", life.step, life.verified_step is not None)
-        scrub_range = events.NOTHING if life.is_joining else life.scrubbing.scrub_range
-        scrub_range = events.EVERYTHING if life.is_audited else scrub_range
-        if life.check.is_sealed and scrub_range == events.EVERYTHING:
-            scrub_range = events.NOTHING
-        if (yield effects.Publish(life.step, scrub_range)) and scrub_range == events.EVERYTHING:
-            life.check.began_hash()
+        yield effects.Publish(life.step)
+
+    def _is_dear(self) -> Flow[bool]:
+        """Whether a check of the state takes a noticeable time."""
+        return not self._life.check.parts and (yield effects.Cost()) > CHEAP_HASH_S
+
+    def skips_check(self) -> Flow[bool]:
+        """A standby that is behind checks only some steps, or a slow host would never catch up.
+
+        It gives no gradient, and a flipped bit still shows at the next step that it checks.
+        """
+        life = self._life
+        may_skip = life.standing_by and life.backlog > 1 and life.step % _CHECKED_STEPS > 0
+        is_sound = not (life.verification.disputes or life.check.changed)
+        return may_skip and is_sound and (yield from self._is_dear())
 
     def inspect(self) -> Flow[None]:
         life = self._life
@@ -103,17 +115,13 @@ class Auditing:
         standing = life.standing
         if not (standing and life.is_verified) or standing.step > life.step:
             return
-        if not standing.audited:
-            # An audit that timed out on this worker is repeated only once it reports a later step.
-            told = life.last_report
-            if standing.rank is None and told and told.disputes and told.step < life.step:
-                yield from self.report_root()
-            return
         hurried = life.is_joining and not (
             standing.sole_proven_member or life.verification.disputes
         )
         if standing.rank is None and (life.check.root or not hurried):
-            yield from self.inspect() if life.check.is_sealed else life.check.hash()
+            # Any news leads here. A large state is checked again when the audit result comes.
+            again = life.check.is_sealed and (life.is_needed or not (yield from self._is_dear()))
+            yield from self.inspect() if again else life.check.hash()
             yield from self.repair_parts()
             if self._root_report != life.last_report:
                 yield from self.report_root()
@@ -131,6 +139,8 @@ class Auditing:
         if life.is_joining:
             life.verification.heard(audit_result)
         if not life.is_verified or step != life.step:
+            return
+        if not life.check.root and (yield from self.skips_check()):
             return
         told = life.last_report
         if life.is_joining and not (told and told.root and told.step == step):
@@ -168,6 +178,8 @@ class Auditing:
         if standing and standing.needed and life.name in audit_result.against:
             yield from self._await_successor()
         missed = standing.senior_missed if standing else 0
+        if not life.member and self._is_senior_to(audit_result.by):
+            missed = audit_result.step  # Its juniors may have begun to differ after it was dropped.
         return life.verification.remedy(audit_result, life.rank is not None, missed)
 
     def _await_successor(self) -> Flow[bool]:
@@ -215,9 +227,9 @@ class Auditing:
                 own.owes_dissent = False
                 yield from self._dissent(stepped, life.check.root)
 
-    def _is_senior_to(self, stepped: events.Stepped) -> bool:
+    def _is_senior_to(self, names: tuple[str, ...]) -> bool:
         elders = self._life.elders
-        return elders is not None and {*elders}.isdisjoint(stepped.contributors)
+        return elders is not None and {*elders}.isdisjoint(names)
 
     def _rescue(self, stepped: events.Stepped) -> Flow[None]:
         names = ", ".join(stepped.contributors[: events.MAX_NAMED]) or "others"
@@ -229,7 +241,7 @@ class Auditing:
         A single worker that differs is taken for a flipped bit, which an audit repairs.
         """
         life, named = self._life, stepped.contributors[: events.MAX_NAMED]
-        is_senior = self._is_senior_to(stepped)
+        is_senior = self._is_senior_to(stepped.contributors)
         yield effects.Tell(events.Dissent(life.name, life.step, root, named, is_senior))
 
     def limit_dispute(self, stepped: events.Stepped) -> Flow[None]:
@@ -247,24 +259,3 @@ class Auditing:
         if now > since + patience_s and life.step > step + UNHEARD_STEPS:
             life.verification.strike(UNHEARD)  # It was not outvoted, so a failed pull puts it back.
             raise Reload(UNHEARD)
-
-    def compare_scrub_range(self, stepped: events.Stepped) -> Flow[None]:
-        """Compares the step's scrub range, and asks for an audit if it differs. Joiners skip it."""
-        life = self._life
-        own = life.verification
-        if life.is_joining or not life.is_verified:
-            life.scrubbing.skip()
-            return
-        before = own.proven, own.disputes
-        yield from life.scrubbing.compare(
-            life.step, stepped.scrub_root, life.has_applied, life.has_trained
-        )
-        if own.disputes and not before[1] and own.proven and own.confirmed and not life.standing_by:
-            if self._is_senior_to(stepped):
-                yield from self._rescue(stepped)
-            if len(stepped.contributors) > 1:
-                yield from self._dissent(stepped, (yield from life.scrubbing.root()))
-        if (own.proven, own.disputes) != before:
-            yield from self.report_root()
-        if own.proven and not own.disputes:
-            yield from life.discard_old_state()

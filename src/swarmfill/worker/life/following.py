@@ -11,7 +11,6 @@ from swarmfill.errors import CredentialsError, HandedOver, JoinRefused, WorkerCl
 from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.checking import verification
-from swarmfill.worker.checking.scrubbing import Scrubbing
 from swarmfill.worker.life.auditing import Auditing
 from swarmfill.worker.life.state import HANDED_OVER, PATIENCE_S, Flow, LifeState, Reload
 from swarmfill.worker.saving.custody import Copy
@@ -63,7 +62,6 @@ class Following:
                     life.verification.founded(life.step)
                     if life.run is not None:  # A founder has taken its root already.
                         life.check.restart()
-                    life.scrubbing = Scrubbing(life.verification)
                 if life.standing_by and life.standing and life.standing.needed and not news.needed:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable
@@ -140,8 +138,6 @@ class Following:
         if stepped.step != life.step + 1:
             raise Reload(f"update {stepped.step} arrived at step {life.step}")
         yield from self._auditing.limit_dispute(stepped)
-        if stepped.scrub_root:
-            yield from self._auditing.compare_scrub_range(stepped)
         if life.check.is_due:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
@@ -154,8 +150,8 @@ class Following:
         if life.step == life.fate.step and not life.fate.outcome:
             life.fate.outcome = stepped
         life.step = stepped.step
-        yield from life.check.applied(seal=life.is_verified)
-        life.scrubbing.stepped(stepped)
+        skips_check = yield from self._auditing.skips_check()
+        yield from life.check.applied(seal=life.is_verified and not skips_check)
         life.omissions.name_others(stepped)
         if life.is_verified:
             yield from self._auditing.publish()

@@ -13,7 +13,6 @@ from swarmfill.roots import Table
 from swarmfill.worker import effects
 from swarmfill.worker.checking import verification
 from swarmfill.worker.checking.part_repair import PartRepair
-from swarmfill.worker.checking.scrubbing import Scrubbing
 from swarmfill.worker.checking.self_check import SelfCheck
 from swarmfill.worker.life.phases import TRANSITIONS, Phase
 from swarmfill.worker.saving.custody import Copy, Custody
@@ -92,7 +91,6 @@ class LifeState:
         """The logged roots, as of the last audit result that it has taken."""
         self.dispute: tuple[int, float] | None = None
         """The step and the time at which a standby's open dispute was first seen."""
-        self.scrubbing = Scrubbing(self.verification)
         self.last_report: events.RootReport | None = None
         self.sources: tuple[str, ...] = ()
         self.omissions = Omissions(name)
@@ -147,10 +145,6 @@ class LifeState:
         return self.elders == ()
 
     @property
-    def is_audited(self) -> bool:
-        return bool(self.standing and self.standing.audited)
-
-    @property
     def is_needed(self) -> bool:
         """There is no proven member to compare with, and this copy is all that the group could
         have."""
@@ -191,7 +185,7 @@ class LifeState:
         """Drops the news about a state that is being given up, but remembers a promotion."""
         self.is_promoted |= any(isinstance(news, effects.Promoted) for news in self.news)
         self.news.clear()
-        self.scrubbing, self.dispute, self.table = Scrubbing(self.verification), None, Table()
+        self.dispute, self.table = None, Table()
         self.part_repair = PartRepair(self.check)
 
     def count_mismatch(self, what: str, inherited: bool = False) -> Reload:

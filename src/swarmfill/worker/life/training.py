@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import math
 
 import msgspec
 
@@ -93,13 +92,8 @@ class Training:
             def answered() -> bool:
                 return bool(fate.outcome) or not (fate.sent and life.member) or life.run != run
 
-            def recalled() -> bool:
-                return not answered() and life.is_audited != asked
-
-            asked: bool | None = None
-            while asked is None or recalled():  # It is sent again if an audit is called.
-                asked = yield from self._send(contribution)
-                yield from self._following.until(lambda: answered() or recalled())
+            yield from self._send(contribution)
+            yield from self._following.until(answered)
             fate.sent &= life.run == run
             yield from self._following.drain()
             if life.check.needs_parts:  # The next commit may be long in coming.
@@ -110,37 +104,25 @@ class Training:
         elif life.member and life.step == contribution.step and life.rank != rank:
             fate.setback = "this worker's rank, and so its share of the data, has changed"
 
-    def _send(self, contribution: events.Contribute) -> Flow[bool]:
-        """Sends the gradient with the state's roots. Returns whether this step is audited."""
+    def _send(self, contribution: events.Contribute) -> Flow[None]:
+        """Sends the gradient with the roots that the state has now, after it was computed."""
         life = self._life
         if life.verification.is_overruled and life.standing and life.standing.sole_proven_member:
             raise self._auditing.require_repair(life.step)  # Too few are left to outvote it again.
         check = life.check
         if check.is_sealed:
             yield from self._auditing.inspect()
-            if (
-                yield from self._auditing.repair_parts()
-            ):  # The gradient may have come from the damage.
-                return life.is_audited
-        elif life.is_audited:
-            # A bit may have flipped after a hash that ran beside the computing of the gradient.
-            out_of_line = contribution.peak > life.scrubbing.peak_limit
-            if out_of_line and check.is_beside:
-                yield from check.hash()
-            yield from check.hash(again=True, fresh=out_of_line)
-        scrub_root = b"" if life.is_audited else (yield from life.scrubbing.root())
-        # A sealed state is hashed anyway, so an audit costs it nothing more.
-        hash_s, setup_s = (0.0, 0.0) if check.is_sealed else (yield effects.Cost())
-        unchecked = life.verification.is_unchecked(life.has_trained) and not life.is_audited
+            if (yield from self._auditing.repair_parts()):
+                return  # The gradient may have come from the damage.
+        else:
+            yield from check.hash(fresh=True)
+        hash_s = 0.0 if check.parts else (yield effects.Cost())
         yield effects.Tell(
             msgspec.structs.replace(
                 contribution,
-                peak=math.inf if unchecked else contribution.peak,
-                root=check.root if life.is_audited else b"",
+                root=check.root,
                 proven=life.verification.proven,
-                scrub_root=scrub_root,
                 hash_s=hash_s,
-                setup_s=setup_s,
                 run=life.run,
                 applied=life.has_trained,
                 lineage=life.verification.lineage,
@@ -148,7 +130,6 @@ class Training:
             )
         )
         life.fate.sent = True
-        return life.is_audited
 
     def _await_rank(self) -> Flow[None]:
         """Shows that the trainer is alive, and waits for the step that ranks it.
@@ -162,7 +143,7 @@ class Training:
         yield from self._following.drain()
 
     def _ask_for_rank(self) -> Flow[None]:
-        yield effects.Tell(events.Alive(not self._life.verification.is_unchecked()))
+        yield effects.Tell(events.Alive())
 
     def _result(self, pulls: int) -> Commit:
         life = self._life

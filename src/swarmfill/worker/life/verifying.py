@@ -59,9 +59,18 @@ class Verifying:
             life.custody.keep_until_proven()
         elif (life.custody.kept or not life.verification.strikes) and not doubted:
             yield from life.discard_old_state()
+        if doubted and life.is_joining:
+            yield from self._await_second_word()
         if (doubted or life.is_joining) and life.verification.disputes:
             yield from self._await_audit_result()
         yield effects.Clock("verify")
+
+    def _await_second_word(self) -> Flow[None]:
+        """No second member has answered, so `join` waits for an audit, or until none is left."""
+        own = self._life.verification
+        yield from self._following.until(
+            lambda: own.confirmed or own.disputes or self._has_one_proven_member, PATIENCE_S
+        )
 
     def _second_proven_member_agrees(self) -> Flow[bool]:
         """Whether a proven member other than the donor has this copy's root, or the group has no
@@ -71,7 +80,7 @@ class Verifying:
         """
         life = self._life
         life.has_one_witness = False
-        wait_s = _SECOND_S + 3 * (yield effects.Cost())[0]
+        wait_s = _SECOND_S + 3 * (yield effects.Cost())
         end = (yield effects.Clock()) + wait_s
         yield from life.listen(lambda: life.latest_standing is not None, end)
         if (latest := life.latest_standing) and latest.logged and latest.step == life.step:
@@ -175,7 +184,7 @@ class Verifying:
         """Whether an audit has confirmed this copy since the worker was dropped. The worker hears
         audits even if it can dial no proven member."""
         life, own = self._life, self._life.verification
-        is_back = life.is_verified and not (life.is_joining or own.is_unchecked())
+        is_back = life.is_verified and own.is_sure and not life.is_joining
         return is_back and own.lineage.matched > life.repair_step
 
     def _await_audit_result(self) -> Flow[None]:
