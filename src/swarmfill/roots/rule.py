@@ -160,19 +160,22 @@ def _count(step: int, votes: Sequence[Claim]) -> Finding:
     # Only a lone copy is taken for a flipped bit, and only against two independent votes.
     seconded = len(best.authors) > 1
     outvoted = [candidate for candidate in rivals if seconded and len(candidate.authors) == 1]
+    against = [each for candidate in rivals for each in candidate.claims]
+    repaired = [each for candidate in outvoted for each in candidate.claims]
+    repaired += [c for c in against if seconded and c not in repaired and _is_mere_copy(step, c)]
     return finding._replace(
         root=best.claims[0].root,
         holders=tuple(best.claims),
         authors=best.authors,
-        repaired=tuple(each.name for candidate in outvoted for each in candidate.claims),
-        stopped=tuple(
-            each.name
-            for candidate in rivals
-            if candidate not in outvoted
-            for each in candidate.claims
-        ),
+        repaired=tuple(each.name for each in repaired),
+        stopped=tuple(each.name for each in against if each not in repaired),
         seconded=sorted(each.lineage.since for each in best.claims)[1] if seconded else None,
     )
+
+
+def _is_mere_copy(step: int, claim: Claim) -> bool:
+    """Whether it pulled this very step, so that its own program has had no part in the root."""
+    return claim.lineage.borrowed and claim.lineage.matched == step and not claim.proven
 
 
 def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:

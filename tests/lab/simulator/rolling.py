@@ -6,7 +6,6 @@ PARTS = tuple(size << 14 for size in (14, 2, 8, 8, 4, 12, 8, 6, 10, 3))
 
 
 def rolling_group(regions="aab", part_bytes=PARTS, **job):
-    """Audits are rare in it, so none finds a wrong bit first."""
     world = group(
         regions,
         part_bytes=part_bytes,

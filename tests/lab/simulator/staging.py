@@ -154,9 +154,9 @@ LAB = [Host("w0", nat="A", forwarded=True), Host("w1", nat="A"), Host("w2", nat=
 def slow_step(world, compute_s=6.0):
     """Returns early in a step that every trainer takes long over, so no audit comes meanwhile."""
     usual = {each: each.host for each in world.live()}
+    next_step(world)
     for each in usual:
         each.host = replace(each.host, compute_s=compute_s)
-    next_step(world)
     run_briskly_until(world, lambda: all(each.life.step == view(world).step for each in usual))
     world.timeline.run(world.job.step_s)
     for each, host in usual.items():

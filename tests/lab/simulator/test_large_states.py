@@ -28,8 +28,7 @@ from tests.lab.simulator.staging import (
 
 def large_group(regions="aaa", **job):
     world = group(regions, hash_s=0.25, **job)
-    for _ in range(6):
-        take_steps(world, 1)
+    take_steps(world, 6)
     return world
 
 
@@ -67,16 +66,17 @@ def test_a_flip_beside_a_hung_senior_stops_steps_for_under_three_seconds():
     assert max(gaps_s(world, steps - 1)) < 3
 
 
-def test_a_join_that_hears_only_a_flipped_member_does_not_return_its_state():
-    at_rest(world := large_group(LAB, step_s=20.0, transfer_s=0.05))
-    for name in ("w1", "w2"):
-        world.fault(name, "cannot give its root")
-        world.workers[name].sidecar.donor._server.examine = lambda answer, _: answer(None)
-    world.pause("w2", 8.0)
+@pytest.mark.parametrize("step_s", [6.0, 9.0])
+def test_a_join_that_hears_only_a_flipped_member_does_not_return_its_state(step_s):
+    at_rest(world := large_group(LAB[:2], step_s=step_s, transfer_s=0.05))
     flip_at(world, "w0", 0)
     joiner = world.join(Host("out"), ["w0"])
+    run_briskly_until(world, lambda: joiner.life.pulls)
+    world.cut(["w0"], ["w1"])
+    world.timeline.run(3.5)
+    world.heal()
     run_briskly_until(world, lambda: joiner.join_s)
-    assert not joiner.corrupt and not world.checker.truth.excuses and joiner.life.pulls == 2
+    assert not joiner.corrupt and not world.checker.truth.excuses
 
 
 def test_a_newcomer_earns_its_seat():

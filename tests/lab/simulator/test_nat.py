@@ -26,6 +26,7 @@ from tests.lab.simulator.staging import (
     listen,
     next_step,
     run_briskly_until,
+    slow_step,
     take_steps,
     view,
 )
@@ -182,8 +183,7 @@ def test_copies_of_the_one_reachable_proven_member_do_not_second_its_flipped_bit
     def story():
         world = labs("aBBCC", hash_s=4.0, seals=False, transfer_s=0.05)
         world.network.calls_back = lambda *_: False  # Or the outvoted are soon repaired.
-        next_step(world)
-        world.timeline.run(0.05)
+        slow_step(world)
         flip(world, "w0")
         joiner = world.join(Host("new"))
         run_briskly_until(world, lambda: joiner.sidecar.donor.held)

@@ -23,6 +23,7 @@ from tests.lab.simulator.staging import (
     listen,
     next_step,
     run_briskly_until,
+    slow_step,
     take_steps,
     unsealed,
     view,

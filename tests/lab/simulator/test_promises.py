@@ -216,7 +216,7 @@ def test_an_unusable_gradient_is_rejected(weight, payload):
     world._tracer = lines.append
     world.fault("w1", "contributes wrongly")
     world.timeline.run(1)
-    root = root_of(world.workers["w1"].state) if view(world).audited else b""
+    root = root_of(world.workers["w1"].state)
     contribution = events.Contribute(view(world).step, weight, payload, root=root)
     world.workers["w1"].sidecar.submit(contribution)
     world.settle()

@@ -21,6 +21,7 @@ from tests.lab.simulator.staging import (
     gaps_s,
     group,
     run_briskly_until,
+    slow_step,
     take_steps,
     tight_group,
     view,
@@ -64,9 +65,9 @@ def donors_miss_the_agreed_step():
 
 def corrupt_group(place):
     world = rolling_group("abb")
+    slow_step(world, 15.0)
     world.fault("w0", "has a bit flipped")
     world.workers["w0"].flip_bit(place)
-    take_steps(world, 1)
     return world
 
 

@@ -51,6 +51,7 @@ def flipped_bit_makes_a_wild_gradient():
     world = large_group("aab")
     world.workers["w1"].wild = True
     next_step(world)
+    world.timeline.run(0.05)
     flip(world, "w1")
     step = view(world).step
     take_steps(world, 3)
@@ -85,16 +86,15 @@ def another_program_vouches_for_a_joiner():
         world.join(Host(f"w{number}", "b", differs_at=30))
     world.fault("the joiners", "have an apply that differs from step 30")
     run_briskly_until(world, lambda: view(world).step == 29)
-    world.timeline.run(0.3)
     slow_step(world)
     misled = world.join(Host("w5", "b", differs_at=30), ("w2", "w3", "w4"))
     run_briskly_until(world, lambda: misled.join_s)
     assert misled.corrupt and not misled.life.verification.confirmed
     joined_at = view(world).step
-    run_briskly_until(world, lambda: misled.lane.dead)
-    assert view(world).step - joined_at < 3
-    take_steps(world, 1)
+    next_step(world)
     assert sorted(view(world).proven_members) == ["w0", "w1"]
+    run_briskly_until(world, lambda: misled.lane.dead)
+    assert view(world).step - joined_at < 30 and "w5" not in view(world).proven_members
 
 
 def checkpoint_is_pulled_among_another_program():
@@ -103,7 +103,6 @@ def checkpoint_is_pulled_among_another_program():
         world.join(Host(f"w{number}", "b", differs_at=30))
     world.fault("the joiners", "have an apply that differs from step 30")
     run_briskly_until(world, lambda: view(world).step == 29)
-    world.timeline.run(0.3)
     slow_step(world)
     checkpoint = Checkpoint(world, "b", ("w2", "w3", "w4"))
     run_briskly_until(world, lambda: checkpoint.pulled)

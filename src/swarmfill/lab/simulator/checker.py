@@ -47,8 +47,6 @@ class Checker:
         """The gradients from wrong states that went out with another state's root."""
         self._on_one_word: dict[Process, str] = {}
         """Wrong copies that have yet to be compared with a second proven member's."""
-        self._unseconded: dict[Process, str] = {}
-        """Those of them that had no answer, and whose `join` has yet to return."""
         self._silent: dict[Process, tuple[bytes, int, model.Blocks]] = {}
         """The right state of each silent proven member from which another program has gone on."""
         self._dissents: dict[events.Dissent, tuple[int, model.Blocks]] = {}
@@ -72,7 +70,9 @@ class Checker:
 
     def told(self, worker: Process, command: events.Command) -> None:
         """Promise 1: only a worker with the whole, right state asks to be admitted."""
-        if isinstance(command, events.RootReport) and worker in self._on_one_word:
+        # A trainer's first copy is judged when its `join` returns.
+        is_judged = worker in self._on_one_word and (worker.standby or not worker.life.is_joining)
+        if isinstance(command, events.RootReport) and is_judged:
             self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
         if isinstance(command, events.Contribute | events.RootReport) and command.root:
             self.truth.pedigrees.gave(worker, command.step, command.root)
@@ -106,7 +106,6 @@ class Checker:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
         self._on_one_word.pop(worker, None)
-        self._unseconded.pop(worker, None)
         self._silent.pop(worker, None)
         self.truth.pedigrees.loaded(worker, step)
         self._loads[worker] = step, worker.state
@@ -148,10 +147,7 @@ class Checker:
             and not any(map(world.troubled, run.view.members.keys() | {worker.name}))
         ):
             raise Violation(f"{what}, though {seconds[0]} could have been asked")
-        if worker.life.is_joining and not worker.standby:
-            self._unseconded[worker] = what
-        else:
-            self.truth.copied(run, worker, worker.step, what)
+        self.truth.copied(run, worker, worker.step, what)
 
     def saved(self, checkpoint: Holder, outcome: Pulled | JoinRefused) -> None:
         """A checkpoint is of one step, and wrong only if all who vouched for it were."""
@@ -237,9 +233,8 @@ class Checker:
     def joined(self, worker: Process) -> None:
         """Promise 5: on healthy links a join is quick, and needs no second attempt."""
         job = self._world.job
-        if (what := self._unseconded.pop(worker, "")) and worker.corrupt and not worker.flips:
-            run = self.runs[worker.life.run or b""]
-            self.truth.concede(what, self.truth.could_copy(run, worker, worker.step, what))
+        if (what := self._on_one_word.pop(worker, "")) and not worker.flips:
+            self._check_second(worker, what, worker.life.verification.disputes)
         if self.calm and self.step_times and worker.began_at > self.step_times[0]:
             # The freezes of joins that overlap queue up.
             limit_s = _JOIN_S + job.transfer_s + 3 * job.freeze_s

@@ -178,8 +178,8 @@ class Auditing:
         if standing and standing.needed and life.name in audit_result.against:
             yield from self._await_successor()
         missed = standing.senior_missed if standing else 0
-        if not life.member and self._is_senior_to(audit_result.by):
-            missed = audit_result.step  # Its juniors may have begun to differ after it was dropped.
+        if not (life.member or life.standing_by or life.is_joining):
+            missed = audit_result.step  # The others may have begun to differ after it was dropped.
         return life.verification.remedy(audit_result, life.rank is not None, missed)
 
     def _await_successor(self) -> Flow[bool]:
@@ -227,9 +227,9 @@ class Auditing:
                 own.owes_dissent = False
                 yield from self._dissent(stepped, life.check.root)
 
-    def _is_senior_to(self, names: tuple[str, ...]) -> bool:
+    def _is_senior_to(self, stepped: events.Stepped) -> bool:
         elders = self._life.elders
-        return elders is not None and {*elders}.isdisjoint(names)
+        return elders is not None and {*elders}.isdisjoint(stepped.contributors)
 
     def _rescue(self, stepped: events.Stepped) -> Flow[None]:
         names = ", ".join(stepped.contributors[: events.MAX_NAMED]) or "others"
@@ -241,7 +241,7 @@ class Auditing:
         A single worker that differs is taken for a flipped bit, which an audit repairs.
         """
         life, named = self._life, stepped.contributors[: events.MAX_NAMED]
-        is_senior = self._is_senior_to(stepped.contributors)
+        is_senior = self._is_senior_to(stepped)
         yield effects.Tell(events.Dissent(life.name, life.step, root, named, is_senior))
 
     def limit_dispute(self, stepped: events.Stepped) -> Flow[None]:

@@ -66,11 +66,24 @@ class Verifying:
         yield effects.Clock("verify")
 
     def _await_second_word(self) -> Flow[None]:
-        """No second member has answered, so `join` waits for an audit, or until none is left."""
-        own = self._life.verification
-        yield from self._following.until(
-            lambda: own.confirmed or own.disputes or self._has_one_proven_member, PATIENCE_S
-        )
+        """No second member has answered, so `join` asks on until one does or an audit comes."""
+        life, began = self._life, (yield effects.Clock())
+        own = life.verification
+        while True:
+            yield from self._following.drain()
+            if own.confirmed or own.disputes or life.is_needed:
+                return
+            waited_s = (yield effects.Clock()) - began
+            if self._has_one_proven_member and waited_s > _WITNESS_S:
+                return
+            if waited_s > PATIENCE_S:
+                raise JoinRefused(life.stalled or "no second member has confirmed the state")
+            life.news += yield effects.Receive(_SECOND_S / _WITNESSES)
+            if not (life.news or self._has_one_proven_member):
+                agrees = yield from self._second_proven_member_agrees()
+                yield from self._auditing.report_root()
+                if agrees:
+                    return
 
     def _second_proven_member_agrees(self) -> Flow[bool]:
         """Whether a proven member other than the donor has this copy's root, or the group has no
@@ -86,12 +99,13 @@ class Verifying:
         if (latest := life.latest_standing) and latest.logged and latest.step == life.step:
             life.verification.disputes = (yield from life.check.hash()) != latest.logged
             return not life.verification.disputes
+        had_no_other = self._has_one_proven_member
         yield from self._ask_other_proven_members(end)
         if events.Stalled("") in life.news and not any(each.root for each in self._answers):
             # The group has got together again, so a proven member may now be within reach.
             yield from self._ask_other_proven_members(end := (yield effects.Clock()) + wait_s)
         if not (second := next((each for each in self._answers if each.root), None)):
-            return self._has_one_proven_member
+            return had_no_other
         yield from life.listen(lambda: life.step + life.backlog >= second.step, end)
         if life.step + life.backlog < second.step:
             return False
