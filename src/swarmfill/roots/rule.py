@@ -88,7 +88,7 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
         free = {each.root for each in changed if not each.lineage.guarded}
         kept = [each for each in claims if each.root in free or each.root not in damaged]
         finding = _count(step, kept) if free else Finding(None)
-        return finding._replace(contested=True, damaged=len(seals) < len(changed))
+        return finding._replace(contested=True, damaged=True)
     # Such a copy shows that its donor has changed since it gave its root.
     finding = finding._replace(contested=finding.contested or bool(stale))
     if finding.root is None:

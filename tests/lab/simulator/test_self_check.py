@@ -14,7 +14,7 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.roots import Seals, rule
+from swarmfill.roots import Lineage, Seals, rule
 from swarmfill.worker.checking.self_check import SelfCheck
 from swarmfill.worker.life.auditing import Auditing
 from tests.lab.simulator.nats import unheard_standby
@@ -104,6 +104,10 @@ def joiners_copy_a_flip_that_their_donor_has_yet_to_notice():
     world.timeline.run(15)
     world.settle()
     assert keeps_its_first_state(world) and not said("fails")
+    # The wait for w1 also saves that run, so the rule is asked by itself too.
+    donor = rule.Claim("w0", b"sealed", True, Lineage(sealed=True))
+    copy = rule.Claim("c0", b"flipped", False, Lineage.of_copy(7, "w0"))
+    assert rule.weigh(7, [donor, copy]).repaired == ("c0",)
 
 
 def juniors_run_another_program_while_two_seniors_hang():

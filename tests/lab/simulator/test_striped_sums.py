@@ -193,10 +193,14 @@ def last_stripes_are_late(delay_s, dies=False, gbps=None):
     exchanger, late = world.workers["w3"].sidecar.exchanger, world.workers["w4"].sidecar
     ship, step = exchanger._ship, view(world).step + 1
 
+    def once_decided(*stripe):
+        is_decided = view(world).step >= step
+        world.workers["w3"].sidecar.lane.later(0.01, ship if is_decided else once_decided, *stripe)
+
     def hold_back(job, name, stripe, values):
         is_total = name in job.exchange.duties[stripe].followers
         if name == "w4" and is_total and view(world).step < step:
-            world.workers["w3"].sidecar.lane.later(delay_s, ship, job, name, stripe, values)
+            world.workers["w3"].sidecar.lane.later(delay_s, once_decided, job, name, stripe, values)
         else:
             ship(job, name, stripe, values)
 
