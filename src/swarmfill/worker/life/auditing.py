@@ -138,6 +138,8 @@ class Auditing:
         # A joiner has few tries, so misconfigured ones cannot excuse each other for ever.
         if life.is_joining:
             life.verification.heard(audit_result)
+        if not life.is_verified and step == life.step:
+            yield from self._require_sound_donor(audit_result)
         if not life.is_verified or step != life.step:
             return
         if not life.check.root and (yield from self.skips_check()):
@@ -171,6 +173,22 @@ class Auditing:
             life.verification.disputes = True
         if life.verification.disputes != disputed:
             yield from self.report_root()
+
+    def _require_sound_donor(self, audit_result: events.AuditResult) -> Flow[None]:
+        """Gives up a copy that is being replayed, if it was outvoted along with its only witness.
+
+        Once that donor is repaired, two such copies would pass for another program's work.
+        """
+        life = self._life
+        is_whole = life.is_cleared or (life.loaded and life.loaded.root)
+        if not (is_whole and life.verification.lineage.donor in audit_result.outvoted):
+            return
+        yield from life.check.seal(parts_only=True)
+        if (yield from life.check.hash()) != audit_result.root:
+            what = f"its donor's state differed from the group's at step {life.step}"
+            reload = life.count_mismatch(what, inherited=True)
+            reload.shared = True
+            raise reload
 
     def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:
         life = self._life

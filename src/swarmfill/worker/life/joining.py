@@ -88,6 +88,8 @@ class Joining:
         life = self._life
         life.require_run()
         trouble, standing = life.heed_recovery() or trouble, life.latest_standing
+        has_lost_track = any(isinstance(news, events.Behind) for news in life.news)
+        has_lost_track |= bool(trouble and trouble.has_lost_track)
         life.is_verified, life.verified_step, life.standing = False, None, None
         life.forget_news()
         life.is_cleared, life.custody.offered = False, None
@@ -95,7 +97,7 @@ class Joining:
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
             yield effects.Tell(events.Reloading())
-        if standing and standing.needed and life.verification.strikes:
+        if standing and standing.needed and life.verification.strikes and not has_lost_track:
             yield from self._await_donor()
         sources, intact = (trouble.sources, trouble.intact) if trouble else ((), False)
         keeps_seeded = life.phase is Phase.REPAIRING

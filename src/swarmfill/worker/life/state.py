@@ -35,6 +35,8 @@ class Reload(Exception):
     def __init__(self, reason: str, behind: events.Behind | None = None) -> None:
         super().__init__(reason)
         self.sources = behind.sources if behind else ()
+        self.has_lost_track = bool(behind)
+        """No more news comes until it follows the run again."""
         self.replayable = False
         """The run was recovered from this very step, so the state may well be right for it."""
         self.intact = False
