@@ -29,10 +29,19 @@ def test_one_flipped_bit_is_named(state, seed):
 
 
 @pytest.mark.parametrize("value", [0.5, 0.25, -1, 1.5, np.inf])
-def test_an_ordinary_edit_of_one_bit_is_named_and_not_refused(state, caplog, value):
-    state["t"][1, 7] = value
-    parity.require_unflipped(Tree(state))
-    assert "one bit of 't'" in caplog.text
+def test_a_slight_change_of_one_bit_passes_only_if_it_comes_again(state, tmp_path, value):
+    def found_after_restore(place):
+        state["t"][:] = 1
+        parity.note_restored(Tree(state))
+        state["t"][1, place] = value
+        parity.require_unflipped(Tree(state), tmp_path)
+
+    for place in (7, 8):
+        with pytest.raises(NotReproducible, match="one bit of 't'"):
+            found_after_restore(place)
+    with pytest.raises(NotReproducible, match="one bit of 't'"):
+        parity.require_unflipped(Tree(state), tmp_path)  # With no restore, nothing has repeated.
+    found_after_restore(7)
 
 
 def test_another_state_is_not_compared_with_the_restored_one(state):

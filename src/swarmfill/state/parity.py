@@ -6,9 +6,12 @@ says nothing. Parities name the one bit that could explain a change, and the has
 
 from __future__ import annotations
 
+import contextlib
 import logging
+import tempfile
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -38,6 +41,7 @@ _EDITED_MANTISSA_BITS, _EDITED_EXPONENT_BITS = 12, 4
 
 class _Change(NamedTuple):
     byte: int
+    bit: int
     may_be_meant: bool
 
 
@@ -53,29 +57,58 @@ class _Summary(NamedTuple):
 
 
 _restored: dict[_Slice, _Summary] = {}
+_noted: set[Path] = set()
+"""The changes that were first seen since the last restore."""
+_AGAIN = (
+    " If the program made that change, it is accepted once it comes again after a restore, on a "
+    "machine with the same `handover_folder` or temporary folder."
+)
 
 
 def note_restored(state: State) -> None:
     _restored.clear()
+    _noted.clear()
     _restored.update(_over_slices(state.capture(), lambda _, data: _summary(data)))
     condition.note_restored(state)
 
 
-def require_unflipped(state: State) -> None:
-    """Raises `NotReproducible` if a slice has changed in one bit, as no program would do."""
+def require_unflipped(state: State, folder: Path | str | None = None, owner: str = "") -> None:
+    """Raises `NotReproducible` if a slice has changed in just one bit.
+
+    A program's edit comes again after the next restore, and a flip does not. So a change that may
+    be an edit is noted in `folder`, and passes when the same `owner` shows it a second time.
+    """
     if not (_restored and condition.was_restored_last(state)):
         return
+    refusals = []
     for (tensor, start), change in _over_slices(state.capture(), _one_bit_change).items():
         if not change:
             continue
         what = f"one bit of {tensor.name!r}, in byte {start + change.byte:,}, has changed"
-        if not change.may_be_meant:
-            raise NotReproducible(
-                f"Cannot found a run: {what} since the checkpoint was restored. Restore it again. "
-                "If that happens often, this machine's memory is faulty."
-            )
-        log.warning("Since the restore, %s. Unless the program did that, it has flipped.", what)
+        key = xxh3_128(f"{owner} {what} {change.bit}".encode()).hexdigest()
+        note = Path(folder or tempfile.gettempdir()) / f"swarmfill-edit-{key}"
+        if change.may_be_meant and _is_repeated(note):
+            log.warning("Since the restore, %s again, so the program must mean that.", what)
+            continue
+        refusals.append(
+            f"Cannot found a run: {what} since the checkpoint was restored. Restore it again. If "
+            "other bits change then, this machine's memory is faulty."
+            + _AGAIN
+            * change.may_be_meant
+        )
+    if refusals:
+        raise NotReproducible(refusals[0])
     _restored.clear()
+
+
+def _is_repeated(note: Path) -> bool:
+    if note.exists():
+        return note not in _noted
+    _noted.add(note)
+    with contextlib.suppress(OSError):
+        note.parent.mkdir(parents=True, exist_ok=True)
+        note.touch()
+    return False
 
 
 def _may_be_meant(dtype: str, data: _Bytes, byte: int, bit: int) -> bool:
@@ -101,7 +134,7 @@ def _one_bit_change(where: _Slice, data: _Bytes) -> _Change | None:
     undone[byte : byte + 1] ^= 1 << bit
     if xxh3_128(undone.data).digest() != then.digest:
         return None
-    return _Change(byte, _may_be_meant(where[0].dtype, data, byte, bit))
+    return _Change(byte, bit, _may_be_meant(where[0].dtype, data, byte, bit))
 
 
 def _differing(ours: bytes, theirs: bytes) -> list[int]:

@@ -428,7 +428,7 @@ def found(
     condition.require_whole(source)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
-    parity.require_unflipped(source)
+    parity.require_unflipped(source, config.handover_folder, str(config.credentials))
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes

@@ -507,7 +507,11 @@ class Engine:
                 self._pulls.replace_part(part_group)
                 return self._sealing.replaced(part_group, root, self.life.step)
             case effects.Pull():
-                return self._pull(effect)
+                try:
+                    return self._pull(effect)
+                except JoinRefused:
+                    self._keep_outvoted_copy()
+                    raise
             case effects.Keep(run=run):
                 self._backup.keep()
                 self._kept_run, self._kept_versions = run, self._versioning.versions
@@ -690,6 +694,17 @@ class Engine:
             damaged = {tensor.name: step for tensor in capture.describe().tensors}
             rescue.write_damaged(self._saver, step, capture, lambda: damaged, self._series)
 
+    def _keep_outvoted_copy(self) -> None:
+        """Nobody has repaired it, so it may be the run's last copy, and right but for a bit."""
+        if (
+            self._kept_outvoted
+            and self._repairing
+            and not (self._torn or self._backup.held or self._sealing)
+        ):
+            step, capture = self._kept_step, self._state.capture()
+            damaged = {tensor.name: step for tensor in capture.describe().tensors}
+            self.rescue.keep_damaged(step, capture, lambda: damaged, self._series)
+
     def _keep_damaged_parts(self) -> None:
         """Writes a damaged state to a rescue file, since it may have parts that others lack."""
         remains = self._sealing.remains() if self._sealing else None
@@ -718,6 +733,7 @@ class Engine:
             self.life.step = self._kept_step
             if self._kept_outvoted and not disowned:
                 error.add_note("The state was outvoted, and not yet repaired: do not train on it.")
+                self._keep_outvoted_copy()
                 return
             self._saver.publish(self._kept_step, self._state.capture())
             if disowned:  # It may be the others whose `apply` has changed.
@@ -757,7 +773,7 @@ class Engine:
         self._state_reader.publish(step, served, versions=versions)
         self._saver.publish(step, served if self.life.standing_by else Live(self._state, capture))
         self._published_step, self._repairing = step, False
-        if self._sealing and not self._sealing.seals.damaged:
+        if not (self._sealing and self._sealing.seals.damaged):
             self.rescue.note_repaired()
         self._tell_figures(step)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -60,7 +60,8 @@ class SeededGuard:
     ) -> None:
         """`statistics` gives the live seeded tensors of any further modules."""
         self._weights, self._objects, self._statistics = weights, objects or {}, statistics
-        self._kept = self.copy()
+        self._kept = self.earlier = self.copy()
+        """`earlier` has the values from before the forward passes that the last `repair` saw."""
 
     def keep(self) -> None:
         """Takes the present values as good."""
@@ -80,10 +81,19 @@ class SeededGuard:
                 return kept[path]
 
             now = pytree.tree_map_with_path(mend, now)
-        self._kept = now
+        self.earlier, self._kept = self._kept, now
         if names:
             self.load(now)
         return names
+
+    def undo_statistics(self, earlier: dict[str, Any], spared: Collection[str]) -> None:
+        """Puts the float buffers back, since forward passes have run on damaged weights."""
+        now = self.copy()
+        for kind in ("buffers", "statistics"):
+            for name, values in earlier[kind].items():
+                if values.is_floating_point() and name not in spared:
+                    now[kind][name] = values
+        self.load(now)
 
     def load(self, values: dict[str, Any]) -> None:
         self._weights.load_seeded(values)

@@ -265,6 +265,8 @@ class Vote:
         senior = self._senior
         voters.sort(key=lambda member: member.name != senior)
         size = PANEL + (self.split or bool(self._votes and self._is_late(now, VOTE_WAIT_S)))
+        if not any(each.proven_members for each in roster.credits.values()):
+            size = len(voters)  # Plain servers have no senior, and no audit will follow.
         seconded = bool(self._undialable)
         for member in [m for m in roster.open if m.whole] if self._everybody else voters[:size]:
             self._asked.setdefault(member, member in voters)

@@ -47,7 +47,8 @@ class VerificationStatus:
         self.idle_since: int | None = None
         """The step at which the state was copied. None once an update with a gradient is
         applied."""
-        self.strikes = 0
+        self.strikes = self.mismatches = 0
+        """How often the state has been wrong: in a row, and in all."""
         self.disputes = self._lone = False
         self._since, self._matched, self._donor = 0, 0, ""
         self._witnesses: set[str] = set()
@@ -178,6 +179,7 @@ class VerificationStatus:
         An `inherited` state is still just what its donors gave, so it says nothing about `apply`.
         """
         self.strikes = max(self.strikes, 1) if inherited else self.strikes + 1
+        self.mismatches += 1
         self.proven = self.disputes = False
         if self.strikes >= MAX_STRIKES:
             raise NotReproducible(

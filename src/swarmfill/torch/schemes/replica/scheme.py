@@ -239,8 +239,12 @@ class Replica(Scheme):
             self.note += self._compression.note(self._vector, weight)
         elif not may_be_overflow(self._scaler, loss):
             self.put_back(core, faulty=True)
+        verification = core._engine.life.verification
+        earlier, mismatches = self.seeded.earlier, verification.mismatches
         result = self.send(core, contribution if finite else None, weight)
         self.state.complete()
+        if verification.mismatches > mismatches:
+            self.seeded.undo_statistics(earlier, self.state.stepped_buffers)
         applied = result.used and step + 1 not in self._skipped
         counted = applied and weight != NO_WEIGHT
         # After a reload, the rounding error may come from a wrong state, so it is dropped.
