@@ -9,7 +9,8 @@ first was killed 0.7 s after the last was admitted, and the run needed `recover`
 once three founders could be dialled, and seated the others untried.
 
 **Fix.** Founders are now [seated as they answer](founder-votes-alone-while-it-waits.md), so the start can wait for every trial. With
-fewer than three that have answered, the first still votes alone, as in any pair. Since 4408ee59, the founder may also die while the last are being tried. That story passed once with 60 hidden founders.
+fewer than three that have answered, the first still votes alone, as in any pair. The proposer tries 32 founders at a time instead of four, and
+the wait grows with their number, so a crowd's last ones are tried too.
 
 **What lost.** Seating the untried last, in the founding's one record, gave the first seats to the nearest region.
 

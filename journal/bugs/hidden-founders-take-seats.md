@@ -12,6 +12,7 @@ hidden, or has been a member for 2.5 s.
 
 **What lost.** Leaving the vote with the founder during the trials survives less. Ordering founders by age gives up the spread over regions.
 
-**Cost.** Once in a run: 0.2 s and a handshake if the last founder can be dialled, and up to 2.5 s if not. Since 4408ee59, the founder may also die while the last are being tried. That story passed once with 60 hidden founders.
+**Cost.** Once in a run: 0.2 s and a handshake if the last founder can be dialled, and up to 2.5 s if not. Each 32 founders add
+up to 0.3 s.
 
 **Test.** `tests/lab/simulator/test_founding.py::test_the_founder_may_die_before_two_other_founders_are_found_undialable`

@@ -14,7 +14,7 @@ dropped. So a member that has yet to be tried does not count as one that can be 
 
 **What lost.** Always asking them would have every repair behind NAT dial addresses that are known to fail.
 
-**Cost.** Those dials, while such a juror hangs. A worker that can dial no other juror still waits for it to wake.
+**Cost.** Those dials, while such a juror hangs. A worker that can dial no other juror [still waits for it to wake](paused-worker-waits-for-a-hung-open-member.md).
 
 **Tests.** `tests/lab/simulator/test_nat.py::test_a_paused_member_of_a_lab_comes_back_while_the_only_open_member_hangs` and
 `test_a_member_of_a_lab_that_has_just_come_back_does_not_pass_for_the_open_one`.

@@ -12,4 +12,4 @@ Subject: Group. Rank 4. Fixed.
 
 **Cost.** A member whose link stays slow tests it six times as often.
 
-**Test.** None in the suite yet. The program that found it passes five times of five.
+**Test.** `tests/lab/simulator/test_standing_aside.py::test_it_is_soon_back_once_its_link_has_mended`. The program that found it passes five times of five.

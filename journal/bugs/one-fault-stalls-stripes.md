@@ -4,8 +4,8 @@ Subject: Views. Rank 3. Open.
 
 Found by a review of the project's own record, by a model. A sum that is interrupted takes its own time again,
 and the deadlines of a trainer, a plan and a newcomer add up. Keeping the regions' sums would shorten the
-second attempt, and was not built. The stalls after a firewall that forgot its connections, and after
-loss at one member, were not traced. [A returning member's](returning-member-stalls-a-sum.md) is mended.
+second attempt, and was not built. The stall after loss at one member was not traced. Those after
+[a firewall that forgot its connections](forgotten-streams-stall-a-sum.md) and [a returning member](returning-member-stalls-a-sum.md) are mended.
 
 **Measured** in the simulator, with seven members. An owner dies at 10%, 40% and 70% of a step.
 

@@ -1,13 +1,15 @@
-# One of three members that cannot receive the updates pulls again and again
+# One of three members that could not receive the updates pulled again and again
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** a model's reading of [the rule for slow members](../slow-members.md).
 
-**How it shows.** In the simulator, with updates of 100 MB a second and a link of 0.4 Gbps, it pulls the state every 118 s. Its gradients do not count. The other two lose about 1% of their steps.
+**How it showed.** In the simulator, with updates of 100 MB a second and a link of 0.4 Gbps, it pulled the state every 118 s. Its gradients did not count. The other two lost about 1% of their steps.
 
-**Cause.** It keeps its vote, so that another member may die. Only a worker that is no longer a member stands aside and tests its links before it pulls. This one falls behind until the updates are no longer kept, and is then repaired like any member.
+**Cause.** It keeps its vote, so that another member may die. Only a worker that was no longer a member stood aside and tested its links before it pulled.
 
-**Tried.** Nothing. A voter would have to stand aside and still vote when it is needed.
+**Fix.** A voter that is named as slow, and has fallen behind the log, stands aside too. Its sidecar goes on voting, and its old copy stays on offer for `recover`.
 
-**Test.** `tests/known/test_stories.py::test_one_of_three_that_cannot_receive_the_updates_does_not_pull_again_and_again`
+**Cost.** That copy grows old, where each pull used to renew it.
+
+**Tests.** `tests/lab/simulator/test_standing_aside.py`

@@ -26,6 +26,6 @@ the SYNs into each lab, af5287e stopped and this goes on.
 false stall. That was not built. The first version changed nothing, since a member that is hidden already gets its first knock after 10 s.
 
 **Cost.** A knock for each such pair, repeated every 10 s if it fails. A kill in the first second or two after the seats are shared used to
-stop the run too. In two simulated layouts it now goes on after a kill at 0.1 s. [The largest lab's death](largest-lab-dies-during-a-hang.md) still stops it, as at 028297a.
+stop the run too. It now goes on in each of 40 simulated cases: seven layouts, with kills from 0 to 2.5 s after that. [The largest lab's death](largest-lab-dies-during-a-hang.md) still stops it, as at 028297a.
 
 **Test.** `tests/lab/simulator/test_nat.py::test_the_largest_lab_votes_although_it_shares_its_region_with_others`

@@ -2,27 +2,20 @@
 
 import pytest
 
+from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator import stripes
+from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
     gaps_s,
     group,
     next_step,
     take_steps,
+    view,
 )
 
 
 def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
-@known("A minority that has finished waits 30 s before it sets the pace.")
-def test_two_hung_trainers_of_three_cost_one_short_gap():
-    world = group("aaa")
-    take_steps(world, 8)
-    for name in ("w1", "w2"):
-        world.pause(name, 20, trainer_only=True)
-    take_steps(world, 2)
-    assert max(gaps_s(world)) < 10
 
 
 @known("The sum that meets the slowdown takes several periods.")
@@ -34,3 +27,39 @@ def test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most():
         stripes.slow_down(world, f"w{number}", gbps)
     take_steps(world, 2)
     assert max(gaps_s(world, -3)) < 2 * 3.2
+
+
+@known("Each fault is noticed only after its own silence.")
+def test_a_death_at_the_end_of_the_wait_for_a_hung_trainer_shares_its_gap():
+    world = group("aabbccd")
+    take_steps(world, 10)
+    next_step(world)
+    leader = view(world).proposer
+    world.pause(min(view(world).members.keys() - {leader}), 30, trainer_only=True)
+    world.timeline.run(2.3)
+    world.kill(leader, silent=True)
+    take_steps(world, 6)
+    assert max(gaps_s(world, 10)) < 3
+
+
+@known("Only the first eight hidden members of a region renew the marks.")
+def test_a_member_stays_undialable_in_a_region_of_several_nats():
+    inside = [Host(f"a{number}", nat="A") for number in range(8)]
+    world = group([Host("door", nat="A", forwarded=True), *inside, Host("first", nat="B")])
+    world.timeline.run(10)
+    world.join(Host("later", nat="C"))
+    world.timeline.run(5)
+    world.kill("first")
+    for _ in range(200):
+        world.timeline.run(0.25)
+        assert {each.name for each in inside} <= {*view(world).undialable}
+
+
+@known("It can reach no trainer that is awake.")
+def test_a_paused_worker_of_another_lab_comes_back_while_the_only_open_member_hangs():
+    world = one_open("xxy", log_steps=4)
+    world.pause("w0", 90, trainer_only=True)
+    world.timeline.run(8)
+    world.pause("h2", 8)
+    world.timeline.run(40)
+    assert "h2" in view(world).ranked

@@ -76,3 +76,12 @@ def test_a_founder_and_a_joiner_follow_a_length_that_changes_at_every_step(tmp_p
     with ThreadPoolExecutor(2) as threads:
         [*threads.map(train, (founder, joiner))]
     assert lengths == {step: wish(step) for step in lengths}
+
+
+def test_a_length_that_no_memory_could_hold_is_refused_and_changes_nothing(tmp_path):
+    keys = throwaway_run(tmp_path, ["a"])
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    with swarmfill.found({}, id, config) as worker:
+        with pytest.raises(ValueError, match="next_length"):
+            worker.commit([1.0], next_length=1 << 52)
+        assert worker.commit([1.0]).used

@@ -115,6 +115,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
     checksums: dict[Count, tuple[float, float]] = {}
     """By rank, the entry of each member that has done its share of the sum."""
+    has_lost_streams: bool = False
+    """As in `Headway`."""
 
 
 class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -184,6 +186,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """As the receiver's parent, the sender needs nothing more from it."""
     ready: Count = 0
     """How many trainers at or below the sender have finished this round."""
+    sets_pace: bool = False
+    """One of those is no newcomer, and has computed a gradient."""
     pace_s: Seconds = 0.0
     """How long half of the trainers took over this round, once they have finished."""
     frozen_below: bool = False

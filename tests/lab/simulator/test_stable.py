@@ -57,10 +57,10 @@ def test_the_proposer_and_155_others_die_at_once():
     world = five_labs(160, standbys="de")
     assert {*view(world).voters} == {*LABS}
     since = preempt(world, view(world).proposer)
-    take_steps(world, 3)
-    first, *later = gaps_s(world, since)
-    assert first < 3
-    assert max(later) < 1
+    take_steps(world, 4)  # A step that was being voted on may come before the gap.
+    *others, longest = sorted(gaps_s(world, since))
+    assert longest < 3
+    assert max(others) < 1
     replace_all(world, 10)
     assert len(view(world).members) == 14
 

@@ -49,6 +49,8 @@ class Headway(NamedTuple):
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
     checksum: Entry | None = None
     """Once it has done its share of the sum."""
+    has_lost_streams: bool = False
+    """The network has lost some, which a new plan would replace."""
 
 
 class Attempts:
@@ -207,6 +209,7 @@ class Attempts:
             tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
             tuple(stuck[:MAX_CLOGGED]),
             checksums,
+            self.headway.has_lost_streams or any(each.has_lost_streams for each in below),
         )
 
     def checksums(self) -> list[Entry]:

@@ -7,6 +7,7 @@ or disjoint, however they were rerouted, and the leader can always combine what 
 from __future__ import annotations
 
 import math
+from collections.abc import Iterable
 
 import msgspec
 
@@ -23,7 +24,11 @@ from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.messages import Kind, Part, Receipt, Remark, Timing
 
 _MINORITY_WAIT_S = 30.0
-"""With fewer than half of the trainers finished, the rest get this long before their deadline."""
+"""With fewer than half of the trainers finished, the rest get this long before their deadline.
+A newcomer, or one that gives no values, may have skipped an evaluation that they are busy with."""
+_PACED_WAIT_S, _PACED_STEPS = 2.0, 3
+"""The same if a seasoned member has computed its gradient."""
+_ELECTION_S = 1.5
 _HEAVIEST = 2.0**24
 """The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
 _LEAST_EXACT = 2.0**-80
@@ -96,6 +101,10 @@ class Round:
         """The trainer has since offered another, which came too late to replace it."""
         self._began = context.clock.now
         self._first_ready_s: float | None = None
+        self._is_pacemaker = False
+        self._paced_s = math.inf
+        self._leaderless_s: float | None = None
+        """What the round has lost to a change of leaders. That is no part of the pace."""
         self._subtotal = Sum(context.view.reduction)
         self._remarks: dict[int, Remark] = {}
         self._arrived: set[str] = set()
@@ -194,18 +203,32 @@ class Round:
         """Trainers at or below this worker that have finished."""
         return self.entered + sum(map(self._ready_at, self._context.children()))
 
+    def sets_pace(self, direct: Iterable[str] = ()) -> bool:
+        """As `Gossip` has it."""
+        context = self._context
+        below = (context.peer(n) for n in (*context.children(), *direct) if n != context.me.name)
+        heard = any(p.gossip.sets_pace and p.state.round == self.number for p in below)
+        return self._is_pacemaker or heard
+
     def set_pace(self, direct: list[str]) -> None:
         """For the leader: starts the stragglers' deadlines once the group is waiting for them."""
         context = self._context
         if self.pace_s:
             return
+        if self._leaderless_s is None:
+            late_s = self.age_s - (context.last_step_s or math.inf)
+            self._leaderless_s = min(max(0.0, late_s), _ELECTION_S)
         ready = sum(self._ready_at(name) for name in direct if name != context.me.name)
         ready += 0 if context.parent() else self.ready()
         ready = max(ready, self.collection.contributors.bit_count())
         if ready:
-            elapsed_s = context.clock.now - self._began
+            elapsed_s = self.age_s - self._leaderless_s
             self._first_ready_s = self._first_ready_s or elapsed_s
             overdue = elapsed_s > _MINORITY_WAIT_S + 10 * self._first_ready_s
+            if not (self._opening or self._recalled) and self.sets_pace(direct):
+                self._paced_s = min(self._paced_s, elapsed_s)
+                step_s = max(self._paced_s, context.last_step_s)
+                overdue |= elapsed_s > _PACED_WAIT_S + _PACED_STEPS * step_s
             if 2 * ready >= len(context.view.ranked) or overdue:
                 self.pace_s = self._first_ready_s if overdue else elapsed_s
 
@@ -224,6 +247,8 @@ class Round:
             contribution = msgspec.structs.replace(contribution, weight=weight)
         self.entered, rank = True, context.topology.rank[context.me.name]
         own = Sum.of(context.view.reduction, rank, contribution, context.view.least_striped_bytes)
+        is_seasoned = context.view.ranked[context.me.name] <= context.view.step
+        self._is_pacemaker = is_seasoned and bool(contribution.payload)
         early = context.early_gradients.get(contribution.step, contribution)
         is_revised = (early.ticket, early.weight) != (contribution.ticket, contribution.weight)
         if (must_count := bool(self._trainer.patience_s)) or is_revised:

@@ -121,6 +121,12 @@ class Exchanger:
             if sender in job.peers:
                 self._connect(job, sender)
 
+    def doubt(self, name: str) -> None:
+        """The next plan opens new streams to that member, unless the old ones prove to work."""
+        for member, outbound in self._outbound.items():
+            if member.name == name:
+                outbound.doubt()
+
     def tick(self) -> None:
         jobs, now = self._jobs, time.monotonic()
         if self._job and self._job.meter.overflows_below(_AMPLE * self._needed_rate):
@@ -169,6 +175,7 @@ class Exchanger:
             # Peers close an evicted member's streams.
             if exchange.plan.fresh or exchange.me != self._me:
                 self._outbound.clear()
+            self._outbound = {to: out for to, out in self._outbound.items() if not out.is_doubted}
             self._me, self._job = exchange.me, self._new_job(exchange)
             self._make_present(self._job)
         if self._early_exchange and not self._early_job:
@@ -288,8 +295,9 @@ class Exchanger:
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
         stuck = tuple(name for name in clogged if job.outbound[name].is_stuck)
         rate, link_s = job.meter.rate, job.meter.seconds_for(len(job.update))
+        has_lost = any(each.is_lost for each in job.outbound.values())
         headway = Headway(
-            moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck, job.checksum
+            moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck, job.checksum, has_lost
         )
         self._host.on_headway(job.exchange, headway)
 

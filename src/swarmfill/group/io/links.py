@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from typing import Protocol
 
 import msgspec
@@ -98,6 +98,8 @@ class Links:
         self._closed = False
         self._kept_at = 0.0
         self.traffic = Traffic()
+        self.on_lost: Callable[[str], None] = lambda name: None
+        """The network has lost the link to this worker without a word, and new ones work."""
 
     def send(self, address: str, envelope: Envelope, payload: Payload) -> None:
         """Best effort: the protocol repairs any loss."""
@@ -237,6 +239,7 @@ class Links:
         for earlier in list(self._open.get(hello.address, ())):
             # A peer dials only when it has no link, so an old one is dead at its end.
             if time.monotonic() - earlier.opened_at > _CROSSED_S:
+                self.on_lost(earlier.link.peer.name)
                 earlier.abort()
                 self._remove(earlier)
         if hello.joining:
@@ -319,6 +322,7 @@ class Links:
                 async with asyncio.timeout(_KNOCK_PATIENCE_S):
                     (await dial(*addresses.parse(detours.way_to(connection.address)))).close()
             if connection.stuck:
+                self.on_lost(connection.link.peer.name)
                 connection.abort()
 
     def _streams_to(self, address: str) -> Streams:

@@ -101,6 +101,7 @@ class GroupService:
         self._node.context.take = self._take_touched
         self._touchers = shortage.Pool(_TOUCHERS, "swarmfill-pages")
         self._links = Links(credentials, address, self)
+        self._links.on_lost = self._doubt_streams
         self._call_backs = CallBacks(listener, self._ask_for_call)
         self._spacer = Spacer(lambda m: self._links.send(m.address, m.envelope, m.payload))
         self._take, self._credentials = take, credentials
@@ -317,6 +318,10 @@ class GroupService:
 
     def on_failure(self, error: Exception) -> None:
         self._turns.stop(error)
+
+    def _doubt_streams(self, name: str) -> None:
+        if self._exchanger:
+            self._exchanger.doubt(name)
 
     def _look_for_shortage(self) -> None:
         """Its open links would go on carrying heartbeats, so nobody else could notice."""

@@ -38,6 +38,7 @@ _UNANSWERED_S = 1.0
 _REVERSE_STREAMS = 8
 _FILLER_SINK = 0
 _RATE_S, _CLOGGED_S = 0.5, 2.0
+_LOST_S = 0.4
 _STUCK_S, _LOOK_S = 0.8, 0.15
 """A longer time between two looks does not count, since this process was held up."""
 _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
@@ -62,6 +63,7 @@ class Outbound:
         self._waiting_bytes = self._expected = 0
         self._is_awaited = False
         self._arrived_bytes, self._still_s, self._looked_at = 0, 0.0, self.used_at
+        self._doubted_at_bytes = 0
         self._samples: deque[tuple[float, int]] = deque()
         """When it was looked at while it had something to send, and what had arrived by then."""
         self.look()
@@ -81,6 +83,19 @@ class Outbound:
     def is_stuck(self) -> bool:
         """Its streams used to work, and nothing of what waits has arrived for a while."""
         return self._arrived_bytes > 0 and self._still_s > _STUCK_S
+
+    def doubt(self) -> None:
+        """The network has lost another connection to the receiver, and so perhaps these."""
+        self._doubted_at_bytes = self.delivered_bytes
+
+    @property
+    def is_doubted(self) -> bool:
+        """Nothing has arrived since `doubt`."""
+        return self._doubted_at_bytes > 0 and self.delivered_bytes == self._doubted_at_bytes
+
+    @property
+    def is_lost(self) -> bool:
+        return self.is_doubted and self._still_s > _LOST_S
 
     @property
     def delivered_bytes(self) -> int:

@@ -309,6 +309,8 @@ class SumCoordinator:
 
     def _mends_delay(self, round: Round, plan: StripePlan, contributors: int) -> bool:
         """Whether it has found a reason to plan a sum that still moves anew."""
+        if any(tally.has_lost_streams for tally in self._tallies(round)):
+            return True
         context, period_s = self._context, allowed_period_s(round.collection.total().timings)
         is_late = context.clock.now - self._began > max(
             period_s, SILENCE_S + context.peers.answer_s()

@@ -23,6 +23,8 @@ _AGAIN_S = 1.0
 _RENEW_S, _LEASE_S = 10.0, 30.0
 """A member stays undialable only while somebody goes on finding it so."""
 _AT_ONCE, _WALLED = 4, 32
+_TURN_S = 0.3
+"""The most time between two turns of so many knocks."""
 _RENEWERS = 8
 """So many undialable members of each region try all other undialable members."""
 _VERDICT_S, _TRIAL_S = 2.5, 4.0
@@ -82,7 +84,8 @@ class Knocker:
                 and (member.name not in settled or healed_at > door.knocked_at)
             )
         ]
-        for member, door in due[: self._at_once]:
+        is_founding = not view.started and view.proposer == context.me.name
+        for member, door in due[: _WALLED if is_founding else self._at_once]:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
         self._at_once = _AT_ONCE
@@ -176,7 +179,8 @@ class Reports:
 
     def _pending(self, founders: Iterable[Member]) -> set[str]:
         """Those whose first knock has yet to tell."""
-        view, recent = self._context.view, self._admitted_within(_VERDICT_S)
+        view = self._context.view
+        recent = self._admitted_within(_VERDICT_S + len(view.members) // _WALLED * _TURN_S)
         return {
             each.name
             for each in founders

@@ -133,6 +133,7 @@ class Heartbeats:
             receipt=replica.round.receipt(peer.name),
             merged=replica.round.merged(peer.name),
             ready=ready,
+            sets_pace=upward and replica.round.sets_pace(),
             lags=self.lags,
             pace_s=replica.round.pace_s,
             frozen_below=upward and self.stalls.frozen_below,

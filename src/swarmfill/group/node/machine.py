@@ -394,12 +394,17 @@ class Node:
         if stays and follow.run == context.run:
             self._trainer.repairing, self._trainer.contribution = True, None
             self._requester.admitting = False
-            context.root_report = context.stranded_at = None
+            context.root_report = None
+            if follow.step != events.LATEST:  # Or it goes on offering its old copy.
+                context.stranded_at = None
         else:
             self._reset(tuple(self._aliases.pop(each, each) for each in follow.sources))
             self._enter(Phase.SEEKING)
             context.run = follow.run
         self._delivery = Delivery(context, follow.step, follow.backlog_bytes)
+        if context.member and follow.step == events.LATEST:
+            self._delivery.start_at(context.view.step)
+            self._follow_anew()
 
     def _strand(self, stranded: events.Stranded) -> None:
         """A member keeps its place, and anybody else follows nothing until its next pull."""
@@ -669,11 +674,15 @@ class Node:
         elif refusal or not context.voter:
             self._fall_behind(failure, self._donors())
             return
-        self._follower.finish_pull()
-        self._follower = Follower(context, (), self._large_bytes)
-        self._follower.finish_pull()
+        self._follow_anew()
         if self._delivery:
-            self._repair(failure)
+            is_slow = me.name in context.view.slow_links
+            self._repair(failure._replace(hopeless=failure.hopeless or is_slow))
+
+    def _follow_anew(self) -> None:
+        self._follower.finish_pull()
+        self._follower = Follower(self.context, (), self._large_bytes)
+        self._follower.finish_pull()
 
     def _repair(self, failure: Failure) -> None:
         """A member keeps its place while its trainer pulls."""
