@@ -6,11 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import swarmfill
-from swarmfill.lab.simulator.model import Host
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
-from tests.lab.simulator.staging import group
 from tests.transfer.streams import wait_until
 
 
@@ -50,17 +48,3 @@ def test_a_standby_that_sets_one_seeded_value_takes_on_a_members_others(tmp_path
         finally:
             stop.set()
     assert own["seed"] == 7 and own["mean"] > first
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/woken-standby-overfills-the-group.md", raises=AssertionError, strict=True
-)
-def test_a_standby_that_has_lost_its_turn_does_not_promote_itself_when_it_wakes():
-    world = group("aaa")
-    for name in "st":
-        world.join(Host(name, wanted_size=3), standby=True)
-        world.timeline.run(3)
-    world.pause("s", 20, trainer_only=True)
-    world.kill("w2")
-    world.timeline.run(40)
-    assert sum(world.workers[name].life.is_promoted for name in "st") == 1

@@ -71,3 +71,14 @@ def test_a_lone_worker_that_is_restarted_under_its_name_has_departed():
     world.join(Host("w0"), ["s"])
     take_steps(world, 4)
     assert departed == ["w0"]
+
+
+def test_a_standby_that_has_lost_its_turn_does_not_promote_itself_when_it_wakes():
+    world = group("aaa")
+    for name in "st":
+        world.join(Host(name, wanted_size=3), standby=True)
+        world.timeline.run(3)
+    world.pause("s", 20, trainer_only=True)
+    world.kill("w2")
+    world.timeline.run(40)
+    assert sum(world.workers[name].life.is_promoted for name in "st") == 1

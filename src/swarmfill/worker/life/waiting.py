@@ -62,8 +62,9 @@ class Waiting:
         if not life.trains:
             return False
         if life.wanted_size and life.standing:
-            vacancies = life.wanted_size - life.standing.members
-            life.is_promoted |= vacancies > life.standing.shortfall_rank
+            # After a hang, the unread news may say that another has filled the vacancy.
+            known = life.standing, life.latest_standing or life.standing
+            life.is_promoted |= all(life.wanted_size - s.members > s.shortfall_rank for s in known)
         if life.stable:  # It has a rank if a run was recovered from it.
             return life.rank is not None or (life.is_promoted and not life.verification.disputes)
         return life.member or (
