@@ -5,9 +5,9 @@ import sys
 from threading import Barrier
 
 import pytest
+
 from benchmarks.comparison import field, trial
 from benchmarks.join import joins
-
 from swarmfill.lab.generate import Recipe, generate
 from swarmfill.lab.network import NetworkError, open_network
 

@@ -4,6 +4,7 @@ import json
 import sys
 
 import pytest
+
 from benchmarks.fleet import report
 
 USAGE = {"cpu_s": 0, "memory_bytes": 0, "sent_bytes": 0}
