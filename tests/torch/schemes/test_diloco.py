@@ -105,7 +105,7 @@ def test_a_trainer_that_stays_hung_gives_up_its_place(configs, monkeypatch):
 
 
 def test_a_founder_that_hangs_at_once_does_not_void_the_first_round(configs, monkeypatch):
-    monkeypatch.setattr("swarmfill.torch.schemes.diloco.roll_call._FIRST_STEP_S", 0)
+    monkeypatch.setattr("swarmfill.torch.schemes.diloco.roll_call.FIRST_STEP_S", 0)
     trainers, done = [Trainer(at) for at in range(2)], threading.Event()
 
     def loop(index, worker):

@@ -3,6 +3,7 @@
 import itertools
 import math
 import threading
+import time
 
 import pytest
 import torch
@@ -430,3 +431,11 @@ def test_a_majority_whose_gradients_are_zero_holds_nobody_back(configs, caplog, 
 
     without_a_sampler(configs, scheme, gradient, steps=40)
     assert not held_back(caplog)
+
+
+def test_the_first_sync_waits_for_sound_workers_whose_first_step_is_slow(configs, caplog):
+    def warm_up(_model, index, count, _sample):
+        time.sleep(4 if index and not count else 0)
+
+    moved, _ = one_pass(configs, "4 parts", [100, 1, 1], warm_up, length=80, apart=True)
+    assert moved.max() < 1.02 and held_back(caplog) == {"w0"}

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from swarmfill.data.lending import Report
 from swarmfill.outer.screening import Claim
-from swarmfill.torch.schemes.local.stopwatch import NOISE_S, SLOWER, Stopwatch
+from swarmfill.torch.schemes.local.stopwatch import FIRST_STEP_S, NOISE_S, SLOWER, Stopwatch
 
 PERIOD_S = 1.0
 SLACK_S = 1.0
@@ -23,8 +23,6 @@ _LEAST_SLACK_S = 0.3
 """The slack for any other trainer. A smaller delay may only mean a busy machine."""
 PATIENCE_S = 2.0
 """How long after the closing a late step is waited for. It is all that a hung trainer costs."""
-_FIRST_STEP_S = 10.0
-"""How long the run's first round waits for a founding member that is warming up."""
 
 
 class Answer(NamedTuple):
@@ -82,7 +80,7 @@ class Timetable(Stopwatch):
         self.leads = self._sets_pace = founding
 
     def answer(self, now: float, left: int, patience_s: float = 0.0) -> Answer:
-        starting = self._founding and not self._steps_s and 0 < self.busy_s(now) < _FIRST_STEP_S
+        starting = self._founding and not self._steps_s and 0 < self.busy_s(now) < FIRST_STEP_S
         starting |= 0 < self.busy_s(now) < patience_s
         step_s, left_s = self._expected_s, math.inf if left else 0.0
         if left and step_s:

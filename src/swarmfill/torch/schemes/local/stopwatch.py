@@ -9,6 +9,8 @@ SLOWER = 0.25
 """A worker that is this much slower than the pace still keeps up."""
 NOISE_S = 0.02
 _OVERRUN_S = 2.0
+FIRST_STEP_S = 10.0
+"""How long a run's first sync may wait for a founding member that is warming up."""
 
 
 class Stopwatch:

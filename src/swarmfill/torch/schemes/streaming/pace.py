@@ -14,7 +14,7 @@ import statistics
 from collections import deque
 from collections.abc import Sequence
 
-from swarmfill.torch.schemes.local.stopwatch import NOISE_S, SLOWER, Stopwatch
+from swarmfill.torch.schemes.local.stopwatch import FIRST_STEP_S, NOISE_S, SLOWER, Stopwatch
 
 GRACE_S = 1.0
 """How long a step may overrun. It is all that a hung trainer costs."""
@@ -30,7 +30,7 @@ _LEAST_OF_LAST = 0.75
 class SyncPace(Stopwatch):
     def __init__(self, stride: float, now: float, founding: bool) -> None:
         super().__init__(now)
-        self._stride = stride
+        self._stride, self._founding = stride, founding
         self.near = True
         """The group's next step may be a sync. Every worker works out the same from the last."""
         self._group_step_s = 0.0
@@ -51,6 +51,9 @@ class SyncPace(Stopwatch):
     def may_overrun(self) -> bool:
         """Its steps are so long that a healthy one can well outlast the grace."""
         return self.step_s > GRACE_S
+
+    def warms_up(self, now: float) -> bool:
+        return self._founding and not self._steps_s and self.busy_s(now) < FIRST_STEP_S
 
     def timing(self, now: float, steps_left: int) -> tuple[float, float]:
         """For the others: the usual step, and the time until the sync is due. Zeros if it hangs.

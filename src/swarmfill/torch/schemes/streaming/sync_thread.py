@@ -373,6 +373,8 @@ class StreamingSyncThread(SyncThread):
         """The header with an entry for each of those syncs, and the rows and weight to send."""
         entries, offers, spoiled = list[Entry](), list[tuple[Rows | None, float]](), False
         self._offers.are_plain = True
+        with self._changed:
+            works = not header.hung or self._pace.warms_up(time.monotonic())
         for at, (sync, staged) in enumerate(copies.items()):
             # With a sampler, the lease ends at the first offer that is not finite.
             entry, rows = self._offers.make(sync, None if spoiled and self.lease else staged)
@@ -382,7 +384,7 @@ class StreamingSyncThread(SyncThread):
             if not (staged or header.hung) and self._is_leased():
                 work = self._work[self._schedule.part(sync)]
                 entry = entry._replace(owed=self._offers.owed(work))
-            entries.append(_with_trainer(entry, header, header.due > at, resting))
+            entries.append(_with_trainer(entry, header, works and header.due <= at, resting))
             offers.append((rows, entry.weight))
         if spoiled:
             self.give_up_lease(ruined=True)
@@ -439,9 +441,9 @@ class StreamingSyncThread(SyncThread):
         return self._pace.busy_s(now) if missed >= self._schedule.inner_steps else 0.0
 
 
-def _with_trainer(entry: Entry, header: Header, due: bool, resting: bool) -> Entry:
+def _with_trainer(entry: Entry, header: Header, coming: bool, resting: bool) -> Entry:
     """Adds to the entry's claim what the screening must know about the trainer."""
     offer = entry.claim.offer
     idle = not offer.steps if offer else header.idle
-    coming = not (due or header.hung or resting)
+    coming = coming and not resting
     return entry._replace(claim=entry.claim._replace(last=resting, idle=idle, coming=coming))
