@@ -8,8 +8,11 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** The group keeps no count of dropped samples, so a newcomer takes the share that it first sees for the usual one.
 
-**Fix.** A worker's count of reads and failures is seeded state, so a joiner and a restored run start from their donor's. And where under one batch in a hundred holds a `None`, such a batch
+**Fix.** A worker's count of reads and failures is seeded state, so a joiner starts from its donor's. And where under one batch in a hundred holds a `None`, such a batch
 is treated as unreadable: it is [tried again later](first-failures-of-an-outage.md), and what is given up counts in `skipped`.
+
+An independent test of this fix found two needless waits of five minutes. The last tries at an epoch's end came in a row, and were counted as an outage. And a restore took on the saved count, though the new program filtered.
+Neither counts now.
 
 **Cost.** Three steps for each of those batches. A standby fetches its donor's description every 10 s once that count differs from its own, as it does for BatchNorm.
 A worker that has no count to go by [has its own entry](nones-pass-for-a-filter.md).

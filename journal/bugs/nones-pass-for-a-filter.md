@@ -4,7 +4,7 @@ Subject: Training. Rank 2. Limit.
 
 **Found by** the tests of [a related fix](newcomer-drops-nones-in-an-outage.md), by a model.
 
-**How it shows.** A run begins while under a tenth of its data is away, and `collate_fn` drops the `None`s. Those samples are logged, but neither trained on nor counted in `skipped`.
+**How it shows.** A run begins, or is restored, while under a tenth of its data is away, and `collate_fn` drops the `None`s. Those samples are logged, but neither trained on nor counted in `skipped`.
 The same holds later, if the outage is small beside the share that the program always drops, and for a joiner whose donor has no count of reads.
 
 **Why it stays.** A data set that filters that share gives the same reads, and its batches must be used as they are.

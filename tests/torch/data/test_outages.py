@@ -5,7 +5,7 @@ import random
 import pytest
 import torch
 
-from swarmfill import Sampler
+from swarmfill import Sampler, restore
 from swarmfill.data.outages import Usual
 from swarmfill.torch import Replica
 from swarmfill.torch.data import loader
@@ -67,11 +67,12 @@ def test_an_outage_that_is_too_small_to_be_seen_costs_no_sample(
     assert sorted(used)[:-batch_size] == list(range(reached))
 
 
-def test_a_joiner_waits_out_a_small_outage_that_collate_fn_hides(monkeypatch, caplog, configs):
-    def replica():
-        model, sampler = torch.nn.Linear(1, 1), Sampler(200_000, 32)
-        return Replica(model, torch.optim.SGD(model.parameters()), sampler=sampler, probe=False)
+def replica():
+    model, sampler = torch.nn.Linear(1, 1), Sampler(200_000, 32)
+    return Replica(model, torch.optim.SGD(model.parameters()), sampler=sampler, probe=False)
 
+
+def test_a_joiner_waits_out_a_small_outage_that_collate_fn_hides(monkeypatch, caplog, configs):
     storage, donor, joiner = Forgiving(monkeypatch), replica(), replica()
     train(donor.sampler, storage, 100, collate_fn=without_nones)
     together(configs, [donor, joiner], lambda *_: None)
@@ -130,3 +131,20 @@ def test_a_bad_sample_does_not_prolong_an_outage_or_hide_the_next(storage):
         storage.go_away(lambda index: index % 2)
         train(sampler, storage, 30, reader)
     assert skipped_in_the_end(sampler, reader) == 1 and storage.waited_s < 2 * 30
+
+
+def test_rare_nones_cost_no_wait_when_all_come_back_at_the_epochs_end(monkeypatch):
+    storage, sampler = Forgiving(monkeypatch), Sampler(40_000, 8)
+    storage.length, storage.ruined = 40_000, range(0, 40_000, 2000)
+    train(sampler, storage, 6000, collate_fn=without_nones)
+    assert sampler.done and sampler.skipped and not storage.waited_s
+
+
+def test_a_restored_program_may_begin_to_filter_with_no_wait(monkeypatch, configs, tmp_path):
+    storage, saved, restored = Forgiving(monkeypatch), replica(), replica()
+    train(saved.sampler, storage, 100)
+    with saved.found(configs[0]) as worker:
+        restore(restored.state, worker.save(tmp_path / "saved"))
+    storage.ruined = range(0, len(storage), 30)
+    train(restored.sampler, storage, 30, collate_fn=without_nones)
+    assert not storage.waited_s

@@ -135,7 +135,8 @@ class Loader:
         """Some programs drop a few samples from most batches, so not every such batch is probed."""
         reads = self._seen.reads
         reads.of_group = 0, 0  # The group keeps no count of those.
-        for failed, run in itertools.groupby(batch, set(missing).__contains__):
+        fresh = () if batch.faults else batch  # One that is tried again was bound to fail.
+        for failed, run in itertools.groupby(fresh, set(missing).__contains__):
             reads.note(len(list(run)), failed and not self._seen.in_ruins)
         return reads.show_outage or time.monotonic() - self._probed_at > _PARTIAL_PROBES_EVERY_S
 

@@ -232,6 +232,7 @@ class Restore:
             for name in ours["objects"]
         }
         seeded = {**theirs, "objects": objects}
+        seeded.pop("reads", None)  # The data may have been mended since, or be filtered now.
         if "placement" in theirs and (self._fresh | self._dropped) - {buffers.NAME}:
             said, own = (Placement.decode(each["placement"]) for each in (theirs, ours))
             places = {name: said.places[name] for name in names if name in said.places}
