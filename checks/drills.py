@@ -57,10 +57,15 @@ async def outvoted_founder(drill: Drill) -> None:
 
 
 async def tie(drill: Drill) -> None:
-    """Two members that differ both stop, and the sound one keeps its state."""
+    """One of a pair repairs its flip. If that came inside `apply`, both stop with their states."""
     members = await drill.group(2)
-    await drill.flip(drill.rng.choice(members))
-    await drill.stop(*members)
+    flipped_at = await drill.flip(victim := drill.rng.choice(members))
+
+    def is_repaired() -> bool:
+        return any(r["reloaded"] for r in since(victim, "commit", flipped_at))
+
+    await drill.expect("the flip is found", lambda: is_repaired() or bool(since(victim, "error")))
+    await (drill.train if is_repaired() else drill.stop)(*members)
 
 
 async def tie_broken(drill: Drill) -> None:

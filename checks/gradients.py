@@ -7,8 +7,6 @@ from checks.history import Findings, History, Life
 from checks.model import BATCH, SAMPLES
 
 Batch = tuple[int, ...]
-AUDITED_EACH_STEP_BYTES = 1_000_000  # Hashing this takes far less than 2% of a step.
-AUDIT_WINDOW_S = 12.5  # The manual's figure for a state that takes 250 ms to hash.
 FAILS_WITH = {
     "apply": "NotReproducible",
     "apply-one-part": "NotReproducible",
@@ -42,7 +40,6 @@ def wrong_from_the_start(history: History, life: Life, now: float) -> bool:
 
 
 def audits(history: History) -> Findings:
-    each_step = history.job["state_bytes"] <= AUDITED_EACH_STEP_BYTES
     for life, step, seconds in spoiled(history):
         at = f"step {step} uses a gradient of {life.id}, whose state was wrong"
         _, offer = history.offer(life.name, step) or (life, {})
@@ -52,7 +49,7 @@ def audits(history: History) -> Findings:
             yield "newcomer", f"{at} before its join or repair had returned"
         elif offer["wild"]:
             yield "audit", f"{at}, though it was far out of line"
-        elif each_step or seconds > AUDIT_WINDOW_S:
+        else:
             yield "audit", f"{at}, {seconds:.1f} s after the first such"
 
 
