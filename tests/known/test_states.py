@@ -77,6 +77,3 @@ def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     assert len(said("gives up its pull")) <= 1
 
 
-@known("They get the origin's bytes from before its flip.", strict=False)
-def test_the_joiners_of_a_recovered_run_get_the_state_that_it_began_from():
-    play(2100002463)

@@ -62,6 +62,10 @@ class Following:
                     life.verification.founded(life.step)
                     if life.run is not None:  # A founder has taken its root already.
                         life.check.restart()
+                        # Copies that were frozen for joiners may be older than the chosen state.
+                        yield effects.Withdraw()
+                        offer = effects.Withhold if life.check.broken else effects.Publish
+                        yield offer(life.step)
                 if life.standing_by and life.standing and life.standing.needed and not news.needed:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable

@@ -7,7 +7,7 @@ from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.life.auditing import UNHEARD, UNHEARD_STEPS, Auditing
 from swarmfill.worker.life.following import Following
-from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
 
 _WITNESSES, _WITNESS_S = 3, 10.0
 _SECOND_S = 3.0
@@ -98,6 +98,9 @@ class Verifying:
         yield from life.listen(lambda: life.latest_standing is not None, end)
         if (latest := life.latest_standing) and latest.logged and latest.step == life.step:
             life.verification.disputes = (yield from life.check.hash()) != latest.logged
+            if life.verification.disputes and life.is_joining and life.pulls == 1:
+                # Its pull may have begun before the recovery, with the bytes of that time.
+                raise Reload("its copy is not the state that the run was recovered from")
             return not life.verification.disputes
         had_no_other = self._has_one_proven_member
         yield from self._ask_other_proven_members(end)
