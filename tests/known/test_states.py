@@ -53,9 +53,9 @@ def test_juniors_of_another_program_take_no_step_while_two_seniors_are_paused():
     assert view(world).step <= step + 1
 
 
-@known("A small state has one root, so neither knows which of its parts is sound.")
-def test_a_pair_repairs_flips_in_different_parts_of_a_small_state():
-    take_steps(world := group("aa", part_bytes=(1 << 17,) * 2), 4)
+@known("Over 1 MiB it has no spare copy, and neither knows which of its parts is sound.")
+def test_a_pair_repairs_flips_in_different_parts_of_a_large_state():
+    take_steps(world := group("aa", part_bytes=(1 << 20,) * 2), 4)
     at_rest(world)
     said = listen(world)
     flip_at(world, "w0", 1)
@@ -75,5 +75,3 @@ def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     said = listen(refill.world)
     refill.finish()
     assert len(said("gives up its pull")) <= 1
-
-

@@ -26,7 +26,7 @@ class Parts:
         if not isinstance(declared, Mapping):
             raise ConfigError("`parts` maps each part's name to the paths of its arrays.")
         self.names, self.apart = tuple(declared), frozenset(apart)
-        """The parts in `apart` share a part group only with each other."""
+        """Each part in `apart` is a part group by itself, and so is sealed and repaired alone."""
         self._owners: dict[str, str] = {}
         for name, paths in declared.items():
             for path in [paths] if isinstance(paths, str) else paths:

@@ -169,7 +169,7 @@ def _grouped(tensors: tuple[Tensor, ...], parts: Parts) -> list[PartGroup]:
     groups = [[name for name in parts.names if not sizes[name]]]
     for apart in (True, False):
         names = (name for name in parts.names if sizes[name] and (name in parts.apart) == apart)
-        groups += _packed(names, sizes, shard_bytes(sum(sizes.values())))
+        groups += _packed(names, sizes, 0 if apart else shard_bytes(sum(sizes.values())))
     places: list[list[int]] = [[] for _ in groups]
     homes = {name: own for group, own in zip(groups, places, strict=True) for name in group}
     for place, owner in enumerate(owners):

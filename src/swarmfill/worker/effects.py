@@ -211,6 +211,11 @@ class Seal:
 
 
 @dataclass(frozen=True)
+class UndoFlip:
+    """Withdraws the state, and puts back a single bit that has flipped, if it can."""
+
+
+@dataclass(frozen=True)
 class Inspect:
     """Checks a sealed state, or those of its parts that are due. Returns `Sealed`."""
 
@@ -284,6 +289,7 @@ Effect = (
     | Hash
     | Seal
     | Inspect
+    | UndoFlip
     | Cost
     | Witness
     | Clock

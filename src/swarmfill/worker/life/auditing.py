@@ -190,6 +190,19 @@ class Auditing:
             reload.shared = True
             raise reload
 
+    def undo_flip(self, step: int) -> Flow[bool]:
+        """Nobody holds the right state of `step`. Returns whether this worker has it back."""
+        life = self._life
+        if not (life.is_verified and life.check.changed) or life.check.parts or step != life.step:
+            return False
+        yield effects.UndoFlip()
+        yield from life.check.hash(fresh=True)
+        yield from self.publish()
+        if not life.check.changed:
+            life.verification.mismatches += 1
+            log.error("A bit had flipped in this worker's state at step %d, and is put back.", step)
+        return not life.check.changed
+
     def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:
         life = self._life
         standing = life.standing

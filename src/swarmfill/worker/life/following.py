@@ -77,6 +77,8 @@ class Following:
                 if news.handover:
                     yield from self._hand_over(news, news.handover)
             case events.AuditResult(step=step, root=None):
+                if (yield from self._auditing.undo_flip(step)):
+                    return
                 if life.check.changed:
                     raise verification.changed_at_rest(step, life.check.broken)
                 raise verification.tie(step)
