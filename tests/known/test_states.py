@@ -10,9 +10,11 @@ from tests.lab.simulator.staging import (
     flip,
     flip_at,
     flip_in_apply,
+    gaps_s,
     group,
     keeps_its_first_state,
     listen,
+    run_briskly_until,
     take_steps,
     view,
 )
@@ -75,3 +77,27 @@ def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     said = listen(refill.world)
     refill.finish()
     assert len(said("gives up its pull")) <= 1
+
+
+@known("The hung senior and the flipped member could be the run's program.")
+def test_a_flip_inside_apply_beside_a_hung_senior_stops_steps_for_under_three_seconds():
+    at_rest(world := group("aaaa"))
+    take_steps(world, 4)
+    at_rest(world)
+    senior, second, *_ = (world.workers[name] for name in view(world).proven_members)
+    run_briskly_until(world, lambda: senior.life.fate.step == view(world).step)
+    steps = len(world.checker.step_times)
+    world.pause(senior.name, 30, trainer_only=True)
+    second.flip_in_apply()
+    take_steps(world, 3)
+    assert max(gaps_s(world, steps - 1)) < 3
+
+
+@known("It looks like the program's own change, which a joiner has to take.")
+def test_a_join_does_not_return_the_only_members_flip():
+    take_steps(world := group("a", step_s=5.0), 2)
+    at_rest(world)
+    flip(world, "w0")
+    joiner = world.join(Host("new"))
+    world.timeline.run(3)
+    assert not joiner.join_s or joiner.state != world.workers["w0"].state

@@ -20,3 +20,7 @@ def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
 def test_a_seed_that_was_once_an_expected_failure_keeps_every_promise(seed):
     """Their stories drift, so each cause has a staged test too."""
     play(seed)
+
+
+def test_a_pull_that_spans_a_recovery_ends_with_the_chosen_state():
+    play(2100002463)
