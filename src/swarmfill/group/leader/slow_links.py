@@ -231,7 +231,7 @@ class SlowLinks:
             outliers = {name: each for name, each in outliers.items() if each[0] >= CRAWLING_S}
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
         period_s = allowed_period_s(timings)
-        share = max(_LEAST_SHARE, 1 / len(view.ranked))
+        share = max(_LEAST_SHARE, 1 / len(view.slots))
         allowed_s = max(_LEAST_S, share * (context.clock.now - self._summed_at))
         rests_s, self.low_rates = {}, {}
         for name, (own_s, usual_s) in outliers.items():
@@ -263,7 +263,7 @@ class SlowLinks:
     def _by_tree(self, times: Times, size_bytes: int) -> _Outliers:
         """The way up and the way down add up. In a gather, only a member's own share goes up."""
         view = self._context.view
-        up_bytes = size_bytes / len(view.ranked) if view.reduction == "gather" else size_bytes
+        up_bytes = size_bytes / len(view.slots) if view.reduction == "gather" else size_bytes
         seconds = {name: up * up_bytes + down * size_bytes for name, (up, down) in times.items()}
         found = self._outliers(seconds).items()
         return {
