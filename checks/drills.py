@@ -146,7 +146,7 @@ async def spoiled_survivor(drill: Drill) -> None:
 
 
 async def older_restore(drill: Drill) -> None:
-    """A run that is founded from an old checkpoint does not displace a later one."""
+    """A run that is founded from an old checkpoint takes the name, and the later file stays."""
     members = await drill.group(2)
     await drill.save(members)
     old = drill.supervisor.options.folder / "old.safetensors"
@@ -156,10 +156,10 @@ async def older_restore(drill: Drill) -> None:
     await drill.save(members)
     await drill.kill(members)
     await asyncio.sleep(5)
-    drill.supervisor.record("recover", code=0, step=step, needed=True)
+    drill.supervisor.record("recover", code=0, step=step, needed=True, goes_back=True)
     founder = await drill.start("found", "sound", "--restore", str(old))
     await drill.train(founder)
-    await drill.save([founder], status=4)
+    await drill.save([founder])
     await drill.train(founder, await drill.start("join"))
 
 

@@ -80,7 +80,8 @@ def better_copies(history: History) -> Findings:
             next((f.get("step", -1) for f in note["files"] if f["name"] == FILE), -1)
             for note in (first, pull)
         )
-        if after < before:
+        restores = (note["t"] for note in history.notes["recover"] if note.get("goes_back"))
+        if after < before and not any(first["t"] < t < pull["t"] for t in restores):
             yield "saved", f"{FILE} went back from step {before} to {after} {at}"
 
 

@@ -131,9 +131,9 @@ class Drill:
     async def voters(self, life: Life) -> set[str]:
         return {each["name"] for each in (await self.status(life))["members"] if each["voter"]}
 
-    async def save(self, lives: list[Life], status: int = 0) -> None:
+    async def save(self, lives: list[Life]) -> None:
         code = await self.operator.pull(self.addresses(lives), self.rng, killed=0)
-        self.require(f"`pull` exits with {status}", code == status)
+        self.require("`pull` succeeds", code == 0)
 
     async def rescue(self, survivors: list[Life]) -> None:
         """Saves the last copies, recovers the run from them, and has a newcomer join it."""
