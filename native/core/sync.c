@@ -30,7 +30,6 @@ typedef struct {
     Ranges still, own_still;
     uint8_t *live;
     const uint8_t *shift;
-    unsigned short margin;
 } Pass;
 
 /* One thread's values. */
@@ -62,6 +61,7 @@ static Step step_from(Step step, size_t start) {
     size_t row = start / ROW_VALUES * row_bytes(step.bits);
     step.synced += start * step.width, step.momentum += start * step.width, step.total += row;
     if (step.own) step.own += row, step.shift += start * sizeof(float);
+    if (step.epsilons) step.epsilons += start / ROW_VALUES * sizeof(float);
     step.dither += (uint32_t)start * PLACE_STRIDE;
     return step;
 }
@@ -103,11 +103,11 @@ static void step_run(Share *share, size_t start, size_t stop) {
 static void add_run(Share *share, size_t start, size_t stop) {
     const Pass *pass = share->pass;
     size_t rest = (stop - start) % ROW_VALUES, end = stop - rest;
-    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE, pass->margin);
+    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE);
     if (!rest) return;
     uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
     builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1,
-                               pass->step.dither + end * PLACE_STRIDE, pass->margin);
+                               pass->step.dither + end * PLACE_STRIDE);
     memcpy(pass->live + 2 * end, live, 2 * rest);
 }
 
@@ -233,26 +233,28 @@ PyObject *sync_offer(PyObject *module, PyObject *args) {
 
 PyObject *sync_step(PyObject *module, PyObject *args) {
     Pass pass = {.work = step_run};
-    Py_buffer part, total, still, own = {0}, own_still = {0}, shift = {0};
+    Py_buffer part, total, still, own = {0}, own_still = {0}, shift = {0}, epsilons = {0};
     Step *step = &pass.step;
     unsigned turn;
     int threads;
     PyObject *before = NULL, *after = NULL, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&iw*iy*ifffIy*|y*y*w*", variant_converter, &pass.variant, &threads, &part, &step->width, &total,
-                          &step->bits, &step->share, &step->beta, &step->rate, &turn, &still, &own, &own_still, &shift))
+    if (!PyArg_ParseTuple(args, "O&iw*iy*ifffIy*|y*y*w*y*", variant_converter, &pass.variant, &threads, &part, &step->width, &total,
+                          &step->bits, &step->share, &step->beta, &step->rate, &turn, &still, &own, &own_still, &shift, &epsilons))
         return NULL;
     if (take_part(&pass, &part, step->width, step->bits, 2) && require_rows(&pass, &total, step->bits) &&
         take_ranges(&still, &pass.still) && take_ranges(&own_still, &pass.own_still) &&
         (!own.obj || (require_rows(&pass, &own, step->bits) && require((size_t)shift.len == 4 * pass.values, "the shift has a float32 for each weight"))) &&
+        require(!epsilons.len || (size_t)epsilons.len == 4 * rows_in(pass.values), "there is a float32 epsilon for each row") &&
         (before = new_hashes(&pass, &pass.before)) && (after = new_hashes(&pass, &pass.after))) {
         step->synced = part.buf, step->momentum = step->synced + part.len / 2, step->total = total.buf;
         step->own = own.buf, step->shift = shift.buf, step->dither = turn * TURN_STRIDE;
+        step->epsilons = epsilons.len ? epsilons.buf : NULL;
         run_pass(&pass, threads);
         result = PyTuple_Pack(2, before, after);
     }
     Py_XDECREF(before);
     Py_XDECREF(after);
-    release((Py_buffer *[]){&part, &total, &still, &own, &own_still, &shift, NULL});
+    release((Py_buffer *[]){&part, &total, &still, &own, &own_still, &shift, &epsilons, NULL});
     return result;
 }
 
@@ -261,7 +263,7 @@ PyObject *sync_add(PyObject *module, PyObject *args) {
     Py_buffer live, shift;
     int threads;
     unsigned turn;
-    if (!PyArg_ParseTuple(args, "O&iw*y*I|H", variant_converter, &pass.variant, &threads, &live, &shift, &turn, &pass.margin)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&iw*y*I", variant_converter, &pass.variant, &threads, &live, &shift, &turn)) return NULL;
     if (require(live.len % 2 == 0 && shift.len == 2 * live.len, "the shift has a float32 for each bfloat16")) {
         pass.values = live.len / 2, pass.live = live.buf, pass.shift = shift.buf, pass.step.dither = turn * TURN_STRIDE;
         run_pass(&pass, threads);

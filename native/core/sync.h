@@ -35,6 +35,7 @@ typedef struct {
     uint8_t *synced, *momentum;
     const uint8_t *total, *own; /* The rows of the group's sum, and of this worker's offer. */
     uint8_t *shift;             /* In float32. Like `own`, it is NULL if this worker made no offer. */
+    const uint8_t *epsilons;    /* For each row, the live values' float32 epsilon. It may be NULL. */
     int width, bits;
     float share, beta, rate;
     uint32_t dither; /* Of the first value. */
@@ -50,7 +51,7 @@ typedef struct {
     void (*offer)(Offer offer, size_t rows, Size *size);
     void (*step)(Step step, size_t rows);
     void (*masked_step)(Step step, const Masks *masks); /* Of one row. */
-    void (*add)(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t dither, int32_t margin); /* float32 onto bfloat16. */
+    void (*add)(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t dither); /* float32 onto bfloat16. */
 } Arithmetic;
 
 extern const Arithmetic sync_avx512, sync_avx2, sync_portable;

@@ -33,7 +33,7 @@ enum {
     /* A block is hashed just before its first value is used, so the next one is fetched meanwhile. */
     AHEAD_BYTES = 96 << 10,
 };
-static const float SMALLEST_MOMENTUM = 1e-30f;
+static const float SMALLEST_MOMENTUM = 1e-30f, JUST_UNDER = 0.9921875f, REACH = 0.625f;
 
 INLINE Words choose(Ints condition, Words yes, Words no) { return (yes & (Words)condition) | (no & ~(Words)condition); }
 
@@ -144,6 +144,8 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
     for (int lane = 0; lane < LANES; lane++) dither[lane] = step.dither + lane * PLACE_STRIDE;
     for (; rows; rows--) {
         float scale = scale_of(step.total) * step.share, own_scale = shifts ? scale_of(step.own) : 0;
+        float epsilon = 0;
+        if (shifts && step.epsilons) memcpy(&epsilon, step.epsilons, sizeof epsilon), step.epsilons += sizeof epsilon;
         fetch(step.synced, width, AHEAD_BYTES), fetch(step.momentum, width, AHEAD_BYTES);
         fetch(step.total, 1, AHEAD_BYTES / 4);
         if (shifts) fetch(step.own, 1, AHEAD_BYTES / 4);
@@ -158,6 +160,8 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
             store(step.synced, at, new, width);
             if (!shifts) continue;
             Floats offered = levels_of(step.own, at, bits) * own_scale;
+            Floats level = (Floats)((Words)(old * JUST_UNDER) & INFINITE) * epsilon;
+            offered = (Floats)((Words)offered & ~(Words)((Floats)((Words)offered & MAGNITUDE) + own_scale * REACH < level));
             Floats shift = (Floats)new - (old - (masks ? masked(offered, masks->own, at) : offered));
             if (aligned) store_past_cache(step.shift + 4 * at, shift);
             else store(step.shift, at, (Words)shift, 4);
@@ -193,15 +197,14 @@ static TARGET void masked_step(Step step, const Masks *masks) {
     else FOR_BITS(step.bits, step_at, step, 1, masks, 4);
 }
 
-static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither, int32_t margin) {
-    const Ints least = (Ints){0} + margin, most = 0xffff - least;
+static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither) {
     Words dither;
     for (int lane = 0; lane < LANES; lane++) dither[lane] = first_dither + lane * PLACE_STRIDE;
     for (; rows; rows--, live += 2 * ROW_VALUES, shift += 4 * ROW_VALUES) {
         fetch(live, 2, AHEAD_BYTES / 16), fetch(shift, 4, AHEAD_BYTES / 8);
         EACH_VECTOR(at) {
             Words sum = settled(load(live, at, 2) + load(shift, at, 4));
-            store(live, at, sum + (Words)lesser(greater((Ints)dither & 0xffff, least), most), 2);
+            store(live, at, sum + (dither & 0xffff), 2);
             dither += LANES * PLACE_STRIDE;
         }
     }

@@ -70,14 +70,13 @@ def sync_step(
     own: memoryview = ...,
     own_still: array[int] = ...,
     shift: memoryview = ...,
+    epsilons: memoryview = ...,
     /,
 ) -> tuple[bytes, bytes]:
     """Steps the part in place, and returns its blocks' hashes before and after. Each `still` holds
     starts and stops as int64. With this worker's `own` offer, it also writes the `shift`."""
 
-def sync_add(
-    variant: str, threads: int, live: memoryview, shift: memoryview, turn: int, margin: int = 0, /
-) -> None:
+def sync_add(variant: str, threads: int, live: memoryview, shift: memoryview, turn: int, /) -> None:
     """Adds float32 values to bfloat16 ones, with that turn's dither."""
 
 def accept_stream(fd: int, /) -> None:

@@ -101,6 +101,21 @@ def test_a_whole_sync_has_the_tensor_codes_bits(variant, precision, bits):
 
 @pytest.mark.parametrize("bits", [2, 4])
 @pytest.mark.parametrize("precision", PRECISIONS)
+def test_a_value_that_cannot_have_moved_takes_no_error_back(variant, precision, bits):
+    case, dice = Case(30, variant, precision, bits, SPECIAL[:1]), torch.Generator().manual_seed(0)
+    case.part[0] = old = torch.randn(case.count, generator=dice).bfloat16().float()
+    case.live = (old + torch.randn(case.count, generator=dice) / 2000).bfloat16()
+    base, epsilons = case.live.float(), torch.arange(len(case.rows)).remainder(3).sign() / 128
+    rule.keep_unmoved(old, base, case.rule.offer(old, base), epsilons)
+    case.offer()
+    own = Own(case.rows, [], np.empty(case.count, np.float32), epsilons.numpy())
+    case.step(case.rows, 1.0, 0, own=own)
+    assert (kept := base == old).any() and torch.equal(case.live[kept], old[kept])
+    assert_same(torch.from_numpy(own.shift), rule.shift(case.part[0], base))
+
+
+@pytest.mark.parametrize("bits", [2, 4])
+@pytest.mark.parametrize("precision", PRECISIONS)
 def test_rows_of_any_values_are_the_tensor_codes(variant, precision, bits):
     for seed in range(20):
         case = Case(seed, variant, precision, bits, SPECIAL + NOT_FINITE)
@@ -143,10 +158,10 @@ def test_a_shift_is_added_as_pytorch_adds_it(variant):
         case = Case(seed, variant, torch.bfloat16, 4, SPECIAL + NOT_FINITE)
         ours, shift = case.part[0], values(case.random, case.count, SPECIAL + NOT_FINITE)
         theirs, after = (
-            dithered(ours.float().add_(shift), seed, margin=(margin := seed % 4 << 13)).bfloat16(),
+            dithered(ours.float().add_(shift), seed).bfloat16(),
             plain(case.part[1]).tobytes(),
         )
-        case.passes.add(plain(ours), shift.numpy(), seed, margin)
+        case.passes.add(plain(ours), shift.numpy(), seed)
         assert_same(ours, theirs)
         assert plain(case.part[1]).tobytes() == after
 

@@ -48,6 +48,8 @@ class Own(NamedTuple):
     """In order, the ranges in which this offer was meant to be zero."""
     shift: NDArray[np.float32]
     """The step fills it with what to add to the live weights."""
+    epsilons: NDArray[np.float32] = np.empty(0, np.float32)
+    """See `rule.keep_unmoved`. A model of 32 bits needs none."""
 
 
 class Passes(NamedTuple):
@@ -74,12 +76,11 @@ class Passes(NamedTuple):
         settings = 1 / step.weight, step.momentum, step.rate, step.turn, _edges(step.still)
         if own is None:
             return _native.sync_step(*head, *settings)
-        return _native.sync_step(*head, *settings, own.rows.data, _edges(own.still), own.shift.data)
+        shifting = own.rows.data, _edges(own.still), own.shift.data, own.epsilons.data
+        return _native.sync_step(*head, *settings, *shifting)
 
-    def add(
-        self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int, margin: int = 0
-    ) -> None:
-        _native.sync_add(*self._for(shift), live.data, shift.data, turn, margin)
+    def add(self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int) -> None:
+        _native.sync_add(*self._for(shift), live.data, shift.data, turn)
 
     def _for(self, values: Values) -> tuple[str, int]:
         return self.variant, self.threads or blocks.thread_count(values.nbytes)

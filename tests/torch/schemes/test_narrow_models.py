@@ -63,3 +63,16 @@ def test_weights_come_to_rest_once_they_get_no_gradient(configs, bits):
             worker.commit()
             seen.append(replica.synced()["0"][1:].float())
     assert (seen[-1] - seen[40]).norm() < 1e-3 * seen[40].norm()
+
+
+@pytest.mark.parametrize(("bits", "large"), [(2, 2), (2, 4), (4, 14)])
+def test_a_steady_small_move_keeps_its_size_beside_a_larger_one(configs, bits, large):
+    model = torch.nn.ParameterList([torch.full((64, 64), 0.75, dtype=torch.bfloat16)])
+    optimizer = torch.optim.SGD(model.parameters(), 1 / 256)
+    options = {"inner_steps": 1, "overlap": 0, "bits": bits, "outer_momentum": 0}
+    with (replica := StreamingDiLoCo(model, optimizer, **options)).found(configs[0]) as worker:
+        while worker.step < 40:
+            (model[0][:, 1:].sum() + large * (-1) ** worker.step * model[0][:, 0].sum()).backward()
+            worker.commit()
+    moved = (0.75 - replica.synced()["0"][:, 1:].float()) * 256
+    assert moved.mean() == pytest.approx(40, abs=1)

@@ -12,16 +12,9 @@ _TURN_STRIDE, _PLACE_STRIDE = 40503, 27145
 MORE_BITS = {torch.bfloat16: 0, torch.float16: 3}
 
 
-def dithered(
-    values: torch.Tensor, turn: int, dtype: torch.dtype = torch.bfloat16, margin: int = 0
-) -> torch.Tensor:
-    """It works in place. Rounding to the nearest would lose every step below half a level.
-
-    A value within `margin` 65,536ths of a level does go to the nearest.
-    """
+def dithered(values: torch.Tensor, turn: int, dtype: torch.dtype = torch.bfloat16) -> torch.Tensor:
+    """It works in place. Rounding to the nearest would lose every step below half a level."""
     dither = _dither(len(values), values.device).add(turn * _TURN_STRIDE & _LOW).bitwise_and_(_LOW)
-    if margin:
-        dither.clamp_(margin, _LOW - margin)
     if more := MORE_BITS[dtype]:
         dither >>= more
     values.view(torch.int32).add_(dither).bitwise_and_(~(_LOW >> more))

@@ -17,10 +17,6 @@ from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_nativ
 from swarmfill.torch.schemes.dither import MORE_BITS, dithered
 from swarmfill.torch.state.sharding import first_value, local, speaks_for
 
-_MARGINS = {4: 1 << 13, 2: 3 << 13}
-"""By an offer's bits, a little over its rounding error in a block that has moved by one level. If
-that error were dithered, it would make further such moves, and the block would never rest."""
-
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
 """For a parameter, this rank's rows of an optimizer's own copies. They move as it does."""
 
@@ -55,7 +51,6 @@ class Live:
         parts: int,
         copies: Copies = lambda _: (),
         rank: int = 0,
-        bits: int = 4,
     ) -> None:
         self._params, self._copies = list(params), copies
         self._firsts = list(map(first_value, self._params))
@@ -64,7 +59,7 @@ class Live:
         self._edges = edges(self._starts[-1], parts)
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
-        self._dice, self._margin = random.Random(0), _MARGINS[bits]
+        self._dice = random.Random(0)
 
     def dtype_of(self, part: int) -> torch.dtype:
         """The dtype of a copy that holds the part exactly, and that an offer can be made from."""
@@ -132,7 +127,7 @@ class Live:
         for param, rows, own, flat in self._pieces(part):
             for each in (rows, *self._copies(param)):
                 with _flat(each) as weights:
-                    _add(weights[own], values[flat].to(weights.device), turn, self._margin)
+                    _add(weights[own], values[flat].to(weights.device), turn)
 
     def _places(self, part: int) -> range:
         """The indices of the parameters that overlap the part."""
@@ -150,17 +145,17 @@ class Live:
                 yield self._params[at], rows, own, flat
 
 
-def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int, margin: int) -> None:
+def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int) -> None:
     """Adds in place. An offer's rounding error is often under half a level of 16 bits, and would be
     lost without a dither. On a CPU, PyTorch adds to bfloat16 very slowly, so native code does.
     """
     if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
-        Passes().add(array_of(weights), array_of(shift), turn, margin)
+        Passes().add(array_of(weights), array_of(shift), turn)
         torch.autograd.graph.increment_version(weights)
     elif weights.dtype in MORE_BITS:
         # A GPU's NaN has all bits set, and the dither would carry it over to zero.
         exact = weights.float().add_(shift).nan_to_num_(torch.nan, torch.inf, -torch.inf)
-        weights.copy_(dithered(exact, turn, weights.dtype, margin))
+        weights.copy_(dithered(exact, turn, weights.dtype))
     else:
         weights.add_(shift)
 

@@ -48,9 +48,9 @@ class SpreadLive(Live):
     """A part passes through shared memory, where each rank reads or writes its own rows."""
 
     def __init__(
-        self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies, bits: int
+        self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies
     ) -> None:
-        super().__init__(params, parts, copies, team.node.rank, bits)
+        super().__init__(params, parts, copies, team.node.rank)
         self._team = team
         self._move = team.node.task(self._move_own)
         self._write_elsewhere, self._half = team.node.task_for_others(self._write_own), 0

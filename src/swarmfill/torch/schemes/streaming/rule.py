@@ -28,6 +28,11 @@ _LARGEST_SCALE = 1e18
 _SMALLEST_MOMENTUM = 1e-30
 """Processors treat subnormal numbers differently, so a momentum that decays stops short of them."""
 
+_EXPONENT, _JUST_UNDER = 0x7F800000, 127 / 128
+"""The level below a power of two is half the one above."""
+_REACH = 0.625
+"""A move lies within so many scales of what was offered for it, the scale's rounding included."""
+
 
 class Rule:
     """The outer optimizer is SGD with Nesterov momentum."""
@@ -84,6 +89,24 @@ class Rule:
         momentum.copy_(torch.nn.functional.hardshrink(work, _SMALLEST_MOMENTUM))
         exact = work.mul_(self.momentum).add_(mean).mul_(-self.rate).add_(synced)
         synced.copy_(dithered(exact, turn) if synced.dtype is torch.bfloat16 else exact)
+
+
+def keep_unmoved(
+    synced: torch.Tensor, base: torch.Tensor, offer: torch.Tensor, epsilons: torch.Tensor
+) -> None:
+    """Takes the offer's error out of `base` where a model of 16 bits cannot have moved at all.
+
+    Dithered into the model, that error would make whole moves, and the block would never rest.
+    `epsilons` has its type's for each block, or 0.
+    """
+    for values, rows in _pieces(base):
+        old, piece = synced[values].float(), base[values]
+        scale, epsilon = (
+            each[rows].float().repeat_interleave(BLOCK_VALUES)[: len(old)]
+            for each in (scales(offer), epsilons)
+        )
+        power = (old * _JUST_UNDER).view(torch.int32).bitwise_and_(_EXPONENT).view(torch.float32)
+        piece.copy_(torch.where((old - piece).abs() + scale * _REACH < power * epsilon, old, piece))
 
 
 def shift(synced: torch.Tensor, base: torch.Tensor) -> torch.Tensor:

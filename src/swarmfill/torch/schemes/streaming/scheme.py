@@ -125,15 +125,15 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         values = sum(map(torch.numel, params.values()))
         self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
         cut = params.values(), schedule.parts, self._inner.copies
-        self._live = SpreadLive(team, *cut, bits) if team else Live(*cut, bits=bits)
+        self._live = SpreadLive(team, *cut) if team else Live(*cut)
         place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
         self._synced.outer = dict(self._named)
-        self._synced.flips = any(map(self._live.narrow, range(schedule.parts)))
+        self._synced.coarse = list(map(self._live.narrow, range(schedule.parts)))
         if precision is torch.float32:
-            self._synced.narrow = list(map(self._live.narrow, range(schedule.parts)))
+            self._synced.narrow = self._synced.coarse
         rows = padding.laid_out(padding.padding_in(weights.source), params)
         self._padding = [padding.within(rows, *each) for each in self._live.ranges]
         self._synced.padding = self._padding

@@ -18,7 +18,7 @@ from swarmfill import shortage
 from swarmfill.outer import stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.outcome import Sync
-from swarmfill.outer.passes import Own, Rows, Step, blocks_in
+from swarmfill.outer.passes import BLOCK_VALUES, Own, Rows, Step, blocks_in
 from swarmfill.outer.state import OuterState
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
@@ -78,8 +78,8 @@ class Synced(OuterState):
         self.narrow: Sequence[Sequence[tuple[slice, torch.dtype]]] = [()] * len(lengths)
         """By part, the ranges that the model holds less precisely. It gets the weights rounded, so
         offers and shifts are measured from the rounded ones."""
-        self.flips = False
-        """The model cannot hold all of an offer's rounding error, so ties go each way in turn."""
+        self.coarse = self.narrow
+        """By part, the ranges that the model holds in 16 bits, whatever the precision here."""
         self.trainer: str | None = None
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
@@ -107,6 +107,20 @@ class Synced(OuterState):
             pieces = (torch.split(each[place], _PIECE_VALUES) for each in (to, weights))
             for target, exact in zip(*pieces, strict=True):
                 target.add_((exact - exact.to(dtype)).to(to.device), alpha=sign)
+
+    def _epsilons(self, part: int) -> torch.Tensor:
+        """Of the model's type, for each block that it holds wholly in 16 bits."""
+        count = len(self.weights(part)) if self.coarse[part] else 0
+        found = shortage.patiently(lambda: np.zeros(blocks_in(count), np.float32))
+        start, stop, kind = 0, 0, None
+        for place, dtype in self.coarse[part]:
+            start = start if (place.start, dtype) == (stop, kind) else place.start
+            stop, kind = place.stop, dtype
+            last = stop // BLOCK_VALUES if stop < count else None
+            found[max(blocks_in(start), place.start // BLOCK_VALUES) : last] = torch.finfo(
+                dtype
+            ).eps
+        return torch.from_numpy(found)
 
     def _take_spare(self, part: int) -> torch.Tensor:
         """Memory for a copy of the part's live weights, or for their shift."""
@@ -204,7 +218,8 @@ class Synced(OuterState):
         self._add_rounding(part, copy, weights, 1)
         still = stillness.bits_of(torch.equal(copy[r].float(), weights[r].float()) for r in padding)
         # A model of 16 bits can offer the same block in every round. Its errors must then cancel.
-        hashes, flipped = None, self.flips and (sync // len(self.names)).bit_count() % 2 == 1
+        flipped = bool(self.coarse[part] and (sync // len(self.names)).bit_count() % 2)
+        hashes = None
         if self.arrays:
             shape = self.rows, self.rule.quantizer.row_bytes
             rows: Rows = shortage.patiently(lambda: np.empty(shape, np.uint8))
@@ -213,20 +228,23 @@ class Synced(OuterState):
             hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits, flipped)
         else:
             padding = stillness.still_in_all(padding, [still])
-            rows, size = self._offer_on_device(weights, copy, padding, flipped)
+            rows, size = self._offer_on_device(part, copy, padding, flipped)
         self._offers = {at: each for at, each in self._offers.items() if self.syncs <= at != sync}
         if self.seals.check(self.names[part], hashes, prefix=True):
             self._offers[sync] = Offer(sync, rows, size, still, None if self.arrays else copy)
         return self._offers.get(sync)
 
     def _offer_on_device(
-        self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice], flipped: bool
+        self, part: int, copy: torch.Tensor, still: list[slice], flipped: bool
     ) -> tuple[Rows, float]:
         """`copy` becomes the weights that the offer stands for."""
+        weights = self.weights(part)
         if (rows := self.rule.offer(weights, copy, self.rows, flipped)) is None:
             return np.empty(0, np.uint8), math.inf
         for each in still:
             copy[each] = weights[each]
+        if self.coarse[part]:
+            rule.keep_unmoved(weights, copy, rows, self._epsilons(part).to(self.device))
         rows = rows.cpu()
         return rows.numpy(), float(scales(rows).double().norm())
 
@@ -244,7 +262,7 @@ class Synced(OuterState):
         elif offer:
             shift = self._take_spare(part)
             still = stillness.still_in_all(self.padding[part], [offer.still])
-            own = Own(offer.rows, still, shift.numpy())
+            own = Own(offer.rows, still, shift.numpy(), self._epsilons(part).numpy())
             sound = self._step_array(part, step, own)
         else:
             sound = self._step_array(part, step, None)
