@@ -78,7 +78,7 @@ class Synced(OuterState):
         self.narrow: Sequence[Sequence[tuple[slice, torch.dtype]]] = [()] * len(lengths)
         """By part, the ranges that the model holds less precisely. It gets the weights rounded, so
         offers and shifts are measured from the rounded ones."""
-        self.coarse = self.narrow
+        self.coarse: Sequence[Sequence[tuple[slice, torch.dtype]]] = self.narrow
         """By part, the ranges that the model holds in 16 bits, whatever the precision here."""
         self.trainer: str | None = None
         """This worker's name, while it trains."""
