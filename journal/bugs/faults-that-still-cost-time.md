@@ -10,8 +10,9 @@ Subject: Views. Rank 4. Open.
 | `poll` waits for one try of a repair, and for all of an outvoted worker's. | [`poll`](poll-waits-for-a-pull.md) |
 | Under DiLoCo, a save waits for a repair that is under way. | [A notice](notice-during-repair.md) |
 | At the end of the data, the others idle for 5 s before they take a lagging member's batches. | [A lagging member](lagging-member-keeps-its-batches.md) |
-| A hidden worker that can dial only a hung member waits for it to wake. | [The open member](kept-open-member-locks-out-the-paused.md) |
-| In a region that spans several NATs, a hidden member can pass for open, which costs a few steps. | [The mark](hidden-mark-lapses-beside-later-joiners.md) |
+| If most trainers hang, the wait is still long if only newcomers or workers that give `None` have finished, and in a run's first step. | [Hangs](most-trainers-hang-for-half-a-minute.md) |
+| A joiner waits while other joiners take the donors' room. | [Admission](joiner-waits-a-step-for-admission.md) |
+| A shortage of descriptors that begins as a join starts can end it. | [Descriptors](join-fails-in-a-shortage-of-descriptors.md) |
 | A joiner with another schedule, or one that is not plain values, plays its scheduler through the whole run. | [Schedules](streaming-join-grows-with-run.md) |
 
 **Test.** A case of `tests/transfer/test_stays.py::test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds` shows the first. The others have none.

@@ -20,4 +20,4 @@ What remains is a notice too short for both, a program that is killed without cl
 Writing each update to disk before it is confirmed would cover the first two, but an update is of use only with the state before it and the
 program's `apply`, and the guarantees leave the loss of all copies to checkpoints. That was not built.
 
-**Test.** `tests/lab/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued`
+**Test.** `tests/lab/simulator/test_last_step.py::test_a_kill_loses_nothing_that_was_still_queued` is an expected failure.

@@ -33,9 +33,18 @@ def flip_in_an_owner(monkeypatch, flip):
     monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
 
 
-@pytest.mark.parametrize("value", [np.nan, 3e36, TOTAL + 1])
+SLIGHT = pytest.mark.xfail(  # It is found if it lands in a sum that lacks a member's gradient.
+    reason="journal/bugs/slight-flip-in-a-sum-is-applied.md", raises=AssertionError, strict=False
+)
+
+
 @pytest.mark.parametrize(
-    ("spoil", "striped_bytes"), [(flip_in_a_tree, events.STRIPED_BYTES), (flip_in_an_owner, 4)]
+    ("spoil", "striped_bytes", "value"),
+    [
+        *((flip_in_a_tree, events.STRIPED_BYTES, each) for each in (np.nan, 3e36, TOTAL + 1)),
+        *((flip_in_an_owner, 4, each) for each in (np.nan, 3e36, TOTAL + 1)),
+        pytest.param(flip_in_an_owner, 4, TOTAL * (1 + 2**-20), marks=SLIGHT),
+    ],
 )
 def test_a_sum_that_its_gradients_cannot_have_given_is_left_out(
     tmp_path, monkeypatch, caplog, spoil, striped_bytes, value
