@@ -26,7 +26,7 @@ the audits that were held again to order two roots, a recovered run's own field 
 
 ## What a large state still needs
 
-A large state that every update rewrites cannot be sealed: two hashes of 250 ms do not fit a step of 400 ms. So three older mechanisms stay. A guarded state does not depend on them.
+A large state that every update rewrites was not sealed at first, [and now is](bugs/large-states-wrong-gradients-count.md). Three older mechanisms stay, since a flip inside `apply` needs them. A guarded state does not depend on them.
 
 | mechanism | without it |
 | --- | --- |

@@ -1,5 +1,7 @@
 # Audits that roll
 
+This design has been replaced: [every state is now hashed whole at every step](bugs/large-states-wrong-gradients-count.md).
+
 ## The problem
 
 An audit hashed the whole state at one step, every 50 hashes' time. The hash ran beside the computing of the gradient, so it was free only

@@ -13,4 +13,4 @@ counts in the step after: 4 times of 4 with real workers, and never in 10 contro
 
 **Fix.** A worker that seals its state ([logged roots](../logged-roots.md)) reports that an audit costs it nothing, so every step is audited whatever the proposer has timed.
 
-**Test.** `tests/lab/simulator/test_scrub.py::test_a_new_proposer_that_has_just_caught_up_skips_no_audit`
+**Test.** `tests/lab/simulator/test_large_states.py::test_a_new_proposer_that_has_just_caught_up_skips_no_audit`

@@ -10,7 +10,7 @@ Subject: States. Rank 2. Fixed.
 
 **Fix.** `restore` records a hash and row and column parities of every 4 MiB of each float array, and `found` hashes again. Where a slice has changed, the parities name the only bit that could explain that. If undoing it gives the old hash, `found` raises `NotReproducible` with the array and the byte, and a restart restores the file again.
 
-At first every such bit was refused, and an independent test, by a model, found that a program which set one value from 1 to 0.5 could never found its run. A bit that an ordinary edit can change is now only named in a warning: the sign, the first 12 of the mantissa, a factor of up to 256, or the exponent of a power of two. Such a flip is still trained on, as the one of the original test is. The flips that ruin a trained value are refused. The record also applied to any state of the process, and now only to the one that was restored.
+At first every such bit was refused, and an independent test, by a model, found that a program which set one value from 1 to 0.5 could never found its run. A warning for such bits let their flips be trained on. Now they are refused too, and noted in the `handover_folder` or the temporary folder. A program's edit comes again after the next restore, and a flip does not, so the same change passes the second time. Those bits are the sign, the first 12 of the mantissa, a factor of up to 256, and the exponent of a power of two. The record also applied to any state of the process, and now only to the one that was restored.
 
 | option | what is wrong with it |
 | --- | --- |
@@ -21,6 +21,6 @@ At first every such bit was refused, and an independent test, by a model, found 
 
 Integers, booleans and arrays under 256 bytes are left out, since programs do change them by one bit. A flip there, or of several bits in one slice, [still passes for the program's change](flip-passes-for-the-programs-change.md).
 
-**Cost.** One more pass over the state in `restore` and one in `found`, and 0.04% of its size in between.
+**Cost.** One more pass over the state in `restore` and one in `found`, and 0.04% of its size in between. A program whose only edit of a slice is one such bit has to start twice, with a folder that lasts.
 
 **Tests.** `tests/state/test_parity.py`, `tests/worker/test_founding.py::test_a_bit_that_flips_after_a_restore_founds_no_run`

@@ -11,6 +11,6 @@ now known to be contested. One repair of 31 s under a budget, in the same record
 a gradient of another program. The two show the leader the same roots: a silent senior, one juror with A, and the rest with B. So the stall is the price of a right
 answer, and the change was undone.
 
-**Fix.** The flipped worker votes with its seal ([logged roots](../logged-roots.md)), so nothing is contested and the gap is under 3 s. The step still waits for a flip inside `apply` or in a large state, unless the senior had sealed that step. Waiting is the safe end there, and the manual lists it.
+**Fix.** The flipped worker votes with its seal ([logged roots](../logged-roots.md)), so nothing is contested and the gap is under 3 s. The step still waits for [a flip inside `apply`](large-flip-waits-for-a-hung-senior.md), unless the senior had sealed that step. Waiting is the safe end there, and the manual lists it.
 
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_beside_a_hung_senior_proven_member_costs_one_short_gap`

@@ -14,4 +14,4 @@ With two jurors the verdict itself has the standby repair, which hid this.
 
 **Cost.** One more audit after such a hang. Between the only juror and a stable standby that audit is a tie, which stops both, as it does with no hang.
 
-**Test.** `tests/lab/simulator/test_scrub.py::test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again`
+**Test.** `tests/lab/simulator/test_large_states.py::test_a_standby_that_hangs_through_the_audit_of_its_flip_is_heard_later`

@@ -19,7 +19,6 @@ A wait in that case failed twenty stories of two faults and the loss of a region
 **Otherwise the run ends safely.**
 
 - An audited update names the root that its gradients came from. A trainer that holds another writes a rescue file before it applies that update. The file is the last state that the other program had no part in.
-- With a large state, a senior writes that file at the first spot that differs. It then holds at most one turn of the juniors' gradients, as it would if it had been present.
 - It also sends a *dissent*: that step, its own root, and whether it had served longer than all who took the step. The dissent goes into the log, and every member logs it with the names.
 - Two dissents with one step and root cannot be flipped bits. If one is a senior's, every worker stops with `NotReproducible`, keeps its state, and names both sides and the file to restore. It does not matter when each of the two returns.
 - A senior that is too far behind to replay pulls, and keeps its old state until its `apply` has matched again. If it never does, it stops with the old state in a rescue file.
@@ -28,6 +27,8 @@ One senior that returns alone cannot be told from a flipped bit. It is repaired,
 
 **What failed.** The log first remembered the dropped seniors, whose old states kept their seniority, so that they got the run back. They then trained on with the juniors' updates.
 It also needed both in the same audit: on real workers that were paused at random, they were outvoted one by one in 2 of 17 runs. An independent test, by a model, found that. The dissents replaced it.
+
+**A fingerprint of the program cannot decide it either.** It is taken at admission, where these juniors' `apply` gives the very bits that the seniors' does, which is a stronger test than any hash of code. They part later, through something that no fingerprint holds: a file, a branch on the host, or a kernel that is chosen by the values. Take two runs with the same code on all five workers, in one of which such a file differs on three. Up to the step in question, the leader has received the same bytes in both. In the other run the seniors have died, and the step must be taken.
 
 **The judge.** It used to call the juniors' step a violation until the seniors had been dropped, and to excuse the same step a second later. It now excuses it if every right copy that could speak is cut off or paused,
 gave nothing for the step, and two others have each computed the wrong state. A trainer that only hangs is no excuse. In return, it fails any such senior that applies the update without having saved its state.

@@ -1,9 +1,9 @@
 # A large state's wrong gradients count until its spot comes
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
-Found by a review of the project's own record, by a model. A state that takes over 2% of a step to hash is
-checked a spot at a time. Until a flipped bit's spot comes, that member's gradients count if they stay within
+Found by a review of the project's own record, by a model. A state that took over 2% of a step to hash was
+checked a spot at a time. Until a flipped bit's spot came, that member's gradients counted if they stayed within
 8 times the usual peak. All members apply the same updates, so they stay alike.
 
 **Nothing short of reading every byte after every gradient prevents it.** Take any check that leaves a byte
@@ -46,7 +46,7 @@ Checking just that part would be cheap, but the group's spots know nothing of pa
 Not built: hashing while the sum travels, and holding the proposal until the roots have come. It saves time only where a sum
 takes as long as a hash, and it changes how every step is decided. Holding updates back until a turn has cleared them needs a way to undo `apply`.
 
-**Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer. A large state that every update rewrites cannot afford two hashes in each step, and plain DDP checks nothing at all. Its flip is repaired within a turn.
+**Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer.
 
 **Tried a third time,** with a lagging standby that checks itself only against every tenth verdict. It is three small changes: `ScrubPlanner.plan` always audits, `Hasher.published` starts no hash beside the gradient, and `take_audit_result` returns early for such a standby.
 Two members had 2 GiB and two cores each, on a shared machine, and an `apply` that writes a few values. Each cell has the mean steps of two runs of 20.
@@ -56,6 +56,20 @@ Two members had 2 GiB and two cores each, on a shared machine, and an `apply` th
 | 400 ms | 409 and 410 ms | 538 and 517 ms |
 | 20 ms | 29 and 29 ms | 134 and 116 ms |
 
-The lagging standby was not measured. The change has not been made, and the attempt did not fail. It leaves the spots with no use, so they must be taken out of the log's records, the sums and the judge. 38 of 904 staged tests fail with it, 25 of them in the files on spots and on copies from one member, and each needs tracing and a replacement that is as strict.
+**Fix.** Every state is now treated as a small one was, on a GPU too. It is hashed after `apply`, after the gradient and before the next update, and every gradient carries its root.
+The spots, their planner, the steps with no audit and the round that was held again for an audit are deleted. The hash after the gradient would have been enough for this bug. The other two tell whose flip it is,
+so a pair repairs itself, [the only proven member's flip](only-jurors-flip-wins.md) does not win, and [a hung senior](large-flip-waits-for-a-hung-senior.md) stops no steps.
+A standby that is two steps behind, and whose hash takes over 20 ms, checks only every tenth step.
 
-**Tests.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_scrub_range_comes`. `tests/known/test_states.py::test_no_gradient_counts_after_a_bit_flips_in_a_large_state` is expected to fail.
+**Cost.** Three hashes of the state in every step, on the trainer's thread. Streaming's state is sealed part by part as before. The group's messages have changed. Nothing was timed on a GPU, or on a lagging standby.
+In one run of `benchmarks.group.audits --gb 2 --members 2 --steps 25`, on two cores for each worker of a shared machine, the median step took 704 ms, against 409 ms with the hashing off.
+
+The replaced tests showed three faults that small states had had all along.
+
+| fault | fix |
+| --- | --- |
+| A joiner that had only copied another program's state was stopped with that program. | It pulls again. |
+| Trainers that were dropped before the others began to differ gave up their right states, with no rescue file. | They dispute, save and dissent, as those that missed the very step do. |
+| One of a pair was cut off and dropped, and the other's flip passed for a lone program's change. | The step first waits up to 60 s for the dropped worker. A program's first own change can cost that wait. |
+
+**Tests.** `tests/lab/simulator/test_large_states.py`, `tests/worker/test_audits.py`. The simulator's judge now fails any used gradient of a wrong state that did not carry that state's root.

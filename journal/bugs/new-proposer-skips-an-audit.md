@@ -14,4 +14,4 @@ milliseconds. If that is under 50 hashes' time it plans no audit, and under 0.1 
 
 **Cost.** One step's share of hashing more at each change of proposer.
 
-**Test.** `tests/lab/simulator/test_scrub.py::test_the_step_after_a_new_proposers_first_is_audited`
+**Test.** `tests/lab/simulator/test_large_states.py::test_the_step_after_a_new_proposers_first_is_audited`

@@ -25,7 +25,7 @@ was stopped after three tries, where it now asks the second.
 It costs such a join a trip through the open juror and one hash there, and two more messages in the group's
 protocol.
 
-If no second juror answers, `join` can still return a flipped copy. Its gradients count only on an audited step. To relay the pull's questions would not help, since the juror is silent and not merely hidden, and to wait for it would let one paused member keep every newcomer out. `tests/known/test_states.py::test_a_join_through_one_flipped_member_does_not_take_its_state_for_verified` is expected to fail.
+If no second juror answers, [`join` waits for an audit](join-hears-only-a-flipped-member.md).
 
 Tests: `tests/lab/simulator/test_one_word.py::test_a_join_through_a_flipped_proven_member_does_not_return_its_state`, and
 the tests of a second juror after it.

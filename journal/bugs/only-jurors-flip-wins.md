@@ -1,4 +1,4 @@
-# The only juror's flipped bit beats newcomers and a lone standby
+# The only juror's flip inside `apply` beats newcomers and a lone standby
 
 Subject: States. Rank 2. Limit.
 
@@ -6,15 +6,13 @@ Found by a census of the simulator's excused runs, by a model. A bit flips in a 
 `apply` has never matched, or the only other is a standby, or they are away. They are stopped with their right
 states, and the run goes on with the bit.
 
-A flip [between `apply` and the next `commit`](only-jurors-flip-at-rest-wins.md) is mended for a state that is cheap to hash. What is left is one
-during `commit` or before a run's first step, one of several bits, and one in a state that is on a GPU or is checked in spots.
+A flip [at rest](only-jurors-flip-at-rest-wins.md) is mended for [every state](large-states-wrong-gradients-count.md). What is left is one inside `apply`, and a lone founder's before its first `commit`, which [looks like its program's change](flip-passes-for-the-programs-change.md).
 
-For a flip inside `apply` no fix is possible. In one run the juror's `apply` gives X by a flip, and the newcomer's gives Y. In
+For a flip inside `apply` no rule on roots can decide. In one run the juror's `apply` gives X by a flip, and the newcomer's gives Y. In
 another the juror's gives X rightly, and the newcomer is misbuilt. Every root before and after is the same in both.
-Stopping the run would let one misbuilt newcomer end it. The other cases need more hashes of everything, at [this price](large-states-wrong-gradients-count.md) for a large state.
-The simulator excuses them, and counts them.
+Stopping the run would let one misbuilt newcomer end it. The simulator excuses such runs, and counts them.
 
-**Tried** for the other cases, in staged stories with a whole state and with one in parts.
+**Tried** for flips at rest, in staged stories with a whole state and with one in parts.
 
 | change | what it mends | what it breaks |
 | --- | --- | --- |
@@ -25,14 +23,16 @@ The simulator excuses them, and counts them.
 
 None was kept.
 
-**Since then** every worker checks itself ([logged roots](../logged-roots.md)), which mends a flip at rest of any size in a small or guarded state, during `commit` too. A flip inside `apply` cannot be decided. The juror goes on, and the newcomer writes its state to a rescue file.
+**Since then** every worker checks itself ([logged roots](../logged-roots.md)), which mends a flip at rest of any size, during `commit` too. A flip inside `apply` cannot be decided. The juror goes on, and the newcomer writes its state to a rescue file.
 
 **A founder that waits for others** now takes its root before any of them can copy it, whatever the state's size, and again before `found` returns. No program runs in between, so a change is damage.
 An earlier copy repairs it, and with none everybody stops before the first update. That costs two hashes at a founding. A founder of size 1 takes no such root, which is what broke the attempt above (`tests/lab/simulator/test_founders_root.py`).
 
-To run `apply` twice needs a second copy of the state, and an `apply` with no other effects, which programs do not promise. A large state's flip at rest needs [a hash in every step](large-states-wrong-gradients-count.md), and a second one to tell whose it is.
+**Running `apply` twice** was built: while a worker is the only proven member, it copies its state, applies, puts the copy back and applies again, until two roots agree.
+On a real worker that removed a bit that flipped in the third update. But the program's `apply` was called 13 times for 6 updates, and whatever it did outside the state was doubled. Programs log, count and save there, and `after_step` runs there.
+That is a wrong answer in every run's first steps, against a rare one, so it was not kept.
 `tests/known/test_states.py::test_a_flip_inside_the_only_members_apply_is_repaired_from_its_standby` is expected to fail.
 
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer`
 
-On real processes, the founder's two cases of `tests/faults/test_flaws.py::test_a_bit_that_flips_in_a_runs_first_steps_is_repaired` are expected to fail. The one at step 2 often passes, since another member may be proven by then.
+On real processes, the founder's two cases of `tests/faults/test_flaws.py::test_a_bit_that_flips_in_a_runs_first_steps_is_repaired` may fail, since its flip can land before its seal.

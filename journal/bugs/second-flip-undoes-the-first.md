@@ -13,6 +13,6 @@ The first guess was the only juror's early root, but it gives none here.
 In one the same bit had flipped before the first copy. Unlike the seed's, these copies were a step old at the audit. The audit was shown the same pattern of roots and the same lineages in both, and gave the same verdict.
 It was right in one and wrong in the other.
 
-**Fix.** The founder's seal is older than either copy ([logged roots](../logged-roots.md)), so the copy that differs from it has no vote. A large state has a seal only on an audited step, and otherwise the two stories still look alike.
+**Fix.** The founder's seal is older than either copy ([logged roots](../logged-roots.md)), so the copy that differs from it has no vote.
 
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_founder_that_flips_twice_keeps_a_right_copy`

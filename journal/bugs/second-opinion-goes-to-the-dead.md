@@ -15,8 +15,7 @@ refusals would end the joiner's wait.
 dead juror. Asking all from the start makes every member hash its state for each such join. Now they do so only if two jurors have given no root, which
 also happens when a hash takes over 2 s. That cost was not measured.
 
-**What remains.** The wait still ends after about 3 s, because the copy may have become the last. If no live juror answers by then, the copy is marked as
-one juror's word, and its gradients count only after an audit.
+If no live juror answers, [`join` waits for an audit](join-hears-only-a-flipped-member.md).
 
 **Test.** `tests/lab/simulator/test_operator.py::test_and_the_juniors_if_the_copy_only_repeats_the_senior` and
 `tests/lab/simulator/test_one_word.py::test_proven_members_that_died_silently_do_not_use_up_a_joiners_turns`

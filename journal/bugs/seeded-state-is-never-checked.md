@@ -12,6 +12,6 @@ At first a whole pull did not wait for a second member whose first answer was st
 
 **No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
 
-**Why it is a limit.** Plain DDP hands out rank 0's buffers unchecked, too.
+A seal does not help, since the program writes this state at any time, and a forward pass can change a single bit of it. Damage that comes from a flip in the replicated state [is undone](repair-keeps-ruined-statistics.md).
 
 **Test.** `tests/transfer/test_seeded.py`, whose `test_nor_does_finite_damage_reach_a_joiner` is an expected failure, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.

@@ -17,12 +17,12 @@ def test_a_repair_undoes_the_statistics_that_the_flipped_weight_gave(configs):
         replica = Replica(model, torch.optim.SGD(model.parameters(), 0.01))
         with replica.join(configs[1]) if place else replica.found(configs[0], size=2) as worker:
             model.own.fill_(place)
-            flips = bool(place)
-            while worker.step < 12:
-                if flips and worker.step >= 5:
+            flips, together = bool(place), 0
+            while together < 10:  # The founder must not leave during the repair.
+                if flips and together == 5:
                     model[0].bias.detach().numpy()[0], flips = 1e18, False
                 model(torch.randn(4, 2)).pow(2).mean().backward()
-                worker.commit()
+                together += len(worker.commit().contributors) == 2
         return model[1].running_mean.abs().max().item() < 100, model.own.item()
 
     with ThreadPoolExecutor(2) as threads:
