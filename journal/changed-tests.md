@@ -38,3 +38,18 @@
 | `test_machines` | No machine may have half of the seats, for two. | It holds. That is what surviving a machine needs, and regions are newly tested. |
 | `test_joiners`, `test_rescue`, `test_bad_data` | Each gained an expected failure. | Each was narrow, and named an open race. |
 | `test_outer`, `test_restore`, `outer/test_checkpoints`, `test_operations`, `test_writers`, `test_restart`, `test_trust`, `test_service`, `cli/test_handover` | They expect what their fixes changed. | They are as strict. |
+
+## After 9819179c
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_scrub`, and other tests of scrub ranges | They were deleted, or their stories now have a slow step and no seals. | It holds. Every step is now audited whole, and the simulator, the lab and the independent check each allow no gradient of a flipped state. |
+| Two expected failures about flips | They were deleted, though a flip inside `apply` still shows both bugs. | They are back, with such a flip. |
+| The simulator's judge | A founder may inherit a run unverified, and a first copy is judged when `join` returns. | It holds. The founder's state is right by definition, and nobody uses the copy earlier. |
+| `test_stable`, `test_striped_sums` | The one long gap may be the second, and late stripes are held until the decision. | The bounds are the same. |
+| `test_outages` | It counts skipped samples at the epoch's end, when they are now given up. | It is stricter. One bound fell from 24 samples to none. |
+| `test_streaming_sampler`, `test_streaming_long_steps` | They undo a sync's division by the weights that it declares. | It holds. `test_kept_work` checks that division by itself. |
+| `test_parity` | An ordinary edit of one bit is refused once. | It expects a new refusal, which is the cost of that fix. |
+| `ops/closed_job.py` | Another machine with the very same state may found a forced run. | It holds, since the line and the step must both match. |
+| Tests of limits that asserted the loss itself | A kill's lost step and damaged seeded state passed as tests. | They are expected failures. A late note and a failed step have gained one. |
+| The drills `tie` and `older_restore` | They still expected what earlier fixes had changed. | They follow the manual. All 18 drills then passed once, with parts and a state of 6 MB. |

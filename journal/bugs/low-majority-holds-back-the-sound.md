@@ -8,6 +8,6 @@ Subject: Training. Rank 2. Open.
 
 **Cause.** The majority's offers set the usual size. These offers are exactly those of two sound workers beside one whose rate is 100 times too high, so no rule on sizes can serve both cases.
 
-**Not tried.** The run's owner could declare the intended rate. [Taking it from one worker](low-rate-survivor-holds-back-the-sound.md) was a bug of its own.
+**Tried.** [Comparing the workers' declared rates](screening-sees-only-sizes.md) failed twice. One rate that the run's owner declares has not been tried. [Taking it from one worker](low-rate-survivor-holds-back-the-sound.md) was a bug of its own.
 
 **Test.** `tests/known/test_low_majority.py`
