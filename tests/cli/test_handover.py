@@ -118,6 +118,7 @@ def test_a_member_that_never_heard_of_it_is_not_recovered_against_its_signs(run,
     await_stop(run, "c")
     (folder := run.folder / "kept/worker-a").mkdir(parents=True)
     notes.begin(folder, Note("copy", old, 99, "a", (), 3, 8, "mean", trained=True))
+    (folder / "copy").touch()
     (settings := run.folder / "worker.toml").write_text('handover_folder = "kept"')
     assert "has been handed over" in run.run("recover", "c", "-y", f"--config={settings}").output
     run.python = next_release
