@@ -1,6 +1,6 @@
 # `ndarray.resize` raises on an array of the state
 
-Subject: States. Rank 4. Limit.
+Subject: States. Rank 3. Open.
 
 **Found by** an independent test, by a model.
 
@@ -8,6 +8,6 @@ Subject: States. Rank 4. Limit.
 
 **Cause.** numpy refuses to move the memory of an array that anything else refers to, even weakly. The library keeps views of the arrays, and since [loads fill locked arrays](repair-detaches-a-locked-array.md) it knows each by a weak reference.
 
-**Why it stays.** numpy allows `refcheck=False` only for memory that nothing shares, and here the views would be left on freed memory. To know an array by its `id` alone would let a load write into another that took its place. `state["w"] = np.resize(state["w"], n)` works.
+**Tried.** Nothing. Strong references would keep replaced arrays alive. numpy allows `refcheck=False` only for memory that nothing shares, and here the views would be left on freed memory. To know an array by its `id` alone would let a load write into another that took its place. `state["w"] = np.resize(state["w"], n)` works.
 
 **Test.** `tests/known/test_joins.py::test_an_array_of_the_state_can_be_resized_in_place`

@@ -80,7 +80,7 @@ class World:
         return None
 
     def cost(self, effect):
-        return 0.0, 0.0
+        return 0.0
 
     def witness(self, effect):
         return self.head, [root(self.head)] * effect.count

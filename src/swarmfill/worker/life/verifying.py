@@ -78,6 +78,8 @@ class Verifying:
                 return
             if waited_s > PATIENCE_S:
                 raise JoinRefused(life.stalled or "no second member has confirmed the state")
+            yield from life.check.hash()  # The audit may be waiting for this very root.
+            yield from self._auditing.answer_audit()
             life.news += yield effects.Receive(_SECOND_S / _WITNESSES)
             if not (life.news or self._has_one_proven_member):
                 agrees = yield from self._second_proven_member_agrees()
