@@ -10,6 +10,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** Under the three tools, no fresh batch of an epoch is dealt until the one before is complete. The only worker that is present takes a hung worker's batch after 1,024 steps, or the epoch could not end.
 
-**Cost.** Some workers have no batch in an epoch's last step, so a run takes up to one more step for each epoch. A batch that is held back after deaths now delays the next epoch.
+**Cost.** Some workers have no batch in an epoch's last step, so a run takes up to one more step for each epoch. A batch that is held back after deaths now delays the next epoch. A Lightning worker that sits out does not save by step for the step before, though the others do.
 
 **Test.** `tests/torch/integrations/test_together.py::test_no_sample_is_read_before_the_loop_has_begun_its_epoch` and `tests/torch/integrations/test_together.py::test_a_pair_goes_on_into_the_next_epoch_while_one_trainer_hangs`

@@ -8,6 +8,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** Only what `Trainer`'s checkpoint holds was shared, and that lacks this model.
 
-**Fix.** The tensors of `SyncRefModelCallback` and `BEMACallback` are shared like any large state. Their names were read in TRL 1.16.0, and the test uses a stand-in for the first. A resume begins with the program's reference model, as under TRL alone.
+**Fix.** The tensors of `SyncRefModelCallback` and `BEMACallback` are shared like any large state. Those two classes of TRL 1.16.0 were run once under a plain `Trainer`, and a late joiner ended with the founder's tensors. The test uses a stand-in. A resume begins with the program's reference model, as under TRL alone.
 
 **Test.** `tests/torch/integrations/test_shared_states.py::test_a_joiner_takes_a_reference_model_that_a_callback_moves`
