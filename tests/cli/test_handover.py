@@ -129,6 +129,18 @@ def test_a_member_that_never_heard_of_it_is_not_recovered_against_its_signs(run,
     assert run.status("c")["group"]["run"] == old
 
 
+def test_a_member_that_dies_at_the_prompt_does_not_stop_the_handover(run, monkeypatch):
+    def kill(*_, **__):
+        run.kill("c")
+        eventually(lambda: "No worker listens" in run.run("status", "c").output)
+
+    start_voters(run)
+    monkeypatch.setattr(command.click, "confirm", kill)
+    said = run.run("handover", "a")
+    assert said.exit_code == 0, said.output
+    run.logged("b", "HandedOver: .* has saved its copy")
+
+
 def test_a_recovery_ends_a_handover_only_if_it_is_told_to(run):
     for name in NAMES:
         (run.folder / name / "drains").touch()

@@ -98,6 +98,8 @@ def _require_room(
     asked: Sequence[str], needed: Sequence[str], credentials: Credentials, check: wire.HandOver
 ) -> None:
     _, errors = asyncio.run(wire.ask_all(asked, credentials, check, wire.Status))
+    # One that has died since the survey is no obstacle, just like one that dies in the drain.
+    errors = {at: each for at, each in errors.items() if not isinstance(each, wire.NobodyListens)}
     if refusals := [str(errors[at]) for at in needed if at in errors]:
         if check.enlists:
             asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(check.run), wire.Status))
