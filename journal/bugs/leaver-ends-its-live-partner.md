@@ -16,7 +16,7 @@ it. That record waits up to 0.6 s for the offer of a dropped worker that is hear
 **What lost.** Keeping the worker alive until `recover`, like a standby, needs an operator for an ordinary delay. Never dropping the second
 of a pair does nothing when several leave together.
 
-**Cost.** If that trainer never wakes, the run shows as waiting and not as ended, until it is stopped. The simulator's judge now lets the
+**Cost.** If that trainer never wakes, the run shows as [stranded](hung-heir-counts-as-a-copy.md) and not as ended, until it is stopped. The simulator's judge now lets the
 first founder be admitted by such a record. It knew as verified only those that had once asked for admission.
 
 **Tests.** `tests/lab/simulator/test_last_leaver.py` and `tests/worker/test_last_leaver.py`.

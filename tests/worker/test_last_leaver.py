@@ -98,3 +98,12 @@ def test_a_leaver_saves_a_step_that_it_cannot_pass_on(wide, tmp_path, pair):
     (file,) = rescue_files(tmp_path)
     assert swarmfill.restore(state := Trainer(1).state, file) == last
     assert (state["weights"] == first.state["weights"]).all()
+
+
+def test_an_heir_that_may_hang_does_not_spare_a_crashed_leaver_its_rescue_file(tmp_path, pair):
+    a, *_ = pair
+    train_alone(a)
+    with contextlib.suppress(IndexError), a:
+        last = [a.commit(GRADIENT).step for _ in range(3)][-1]
+        raise IndexError
+    assert last in [swarmfill.restore(Trainer().state, file) for file in rescue_files(tmp_path)]

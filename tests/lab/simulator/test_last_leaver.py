@@ -19,6 +19,7 @@ def test_a_dropped_worker_trains_on_after_the_last_members_have_left(regions, la
         world.leave(name)
     world.timeline.run(3)
     assert [*view(world).members] == [late]
+    assert world.workers[late].sidecar.status.stall_cause == "stranded"
     take_steps(world, 5)
     assert world.whole() and not view(world).formers
 

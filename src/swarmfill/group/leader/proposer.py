@@ -246,6 +246,7 @@ class Leader:
             slow_links=None if links == view.slow_links else links,
             dissents=tuple(self._dissents.values())[:MAX_NAMED],
             handover=handover,
+            is_inherited=bool(admitted) and admitted == self._heirs(),
             followers=self.inquiry.next_followers(members),
             disputed=tuple(name for name in disputed if name in next_voters and name not in gone),
         )

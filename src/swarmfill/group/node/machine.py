@@ -619,6 +619,7 @@ class Node:
         applied = self._delivery.applied if self._delivery else -1
         caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
         delivered = not self._delivery or self._delivery.current
+        self.heartbeats.stalls.is_trainer_behind = applied < view.step
         self.heartbeats.entering = self._requester.admitting
         waiting = (
             self._delivery if follower.pace.pulled and not self._requester.is_promoted else None

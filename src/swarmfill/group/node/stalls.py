@@ -43,6 +43,7 @@ class Stalls:
         self._context = context
         self.current = _RUNNING
         self.inquorate_since: float | None = None
+        self.is_trainer_behind = False
         self.ahead_of_successor = False
         """A recovered run has called, and would take this worker back."""
         self.frozen_below = self.frozen = False
@@ -117,6 +118,9 @@ class Stalls:
             return self._stopped("ended", "every member has left the run")
         if now - (self.inquorate_since or now) > _STALL_S:
             return self._stopped("majority", _lost_majority(context))
+        if view.is_inherited and context.member and self.is_trainer_behind:
+            reason = f"the run was left to {context.me.name}, whose trainer has yet to catch up"
+            return self._stopped("stranded", f"{reason}. Stop that worker if it hangs for good")
         if office and now - (self._undecided_since or now) > _STALL_S:
             return self._stopped("jury", office.undecided)
         # A voter sees for itself whether there is a majority.

@@ -176,6 +176,7 @@ class Relay:
         """A leave that has not been decided shows that the others may be gone."""
         group = self._group.status()
         is_cut_off = group.stall_cause in _CUT_OFF or (is_parting and group.member)
+        is_cut_off |= bool((view := self._group.view) and view.is_inherited)
         others = [
             each
             for each in group.members
