@@ -31,3 +31,8 @@ Of the 12,000 runs at b681358, at most 739 had a wrong state that the judge let 
 | Two others agreed, and no right juror had served longer. | 6 |
 
 The command was `swarmfill lab simulate --seed 1200500000 --runs 12000 --keep-going`, in batches of 1,000.
+
+## Longer waits
+
+Once [every state was sealed](bugs/large-states-wrong-gradients-count.md), 16 of the 300 seeds from 2200001000 had an excuse. In 5 no right copy was alive, in 10 only one worker had computed the right state, and in 1 the second was not heard in time.
+With the waits for a root and for a second witness ten times as long, all 16 kept their excuses. The last is [a joiner's copy of the only proven member's flip](bugs/flip-passes-for-the-programs-change.md).

@@ -59,7 +59,7 @@ Two members had 2 GiB and two cores each, on a shared machine, and an `apply` th
 **Fix.** Every state is now treated as a small one was, on a GPU too. It is hashed after `apply`, after the gradient and before the next update, and every gradient carries its root.
 The spots, their planner, the steps with no audit and the round that was held again for an audit are deleted. The hash after the gradient would have been enough for this bug. The other two tell whose flip it is,
 so a pair repairs itself, [the only proven member's flip](only-jurors-flip-wins.md) does not win, and [a hung senior](large-flip-waits-for-a-hung-senior.md) stops no steps.
-A standby that is two steps behind, and whose hash takes over 20 ms, checks only every tenth step.
+A standby that is two steps behind, and whose hash takes over 20 ms, checks only every tenth step. So does a joiner while it replays. At first it hashed each step twice, and one on a slow device never gained on the group.
 
 **Cost.** Three hashes of the state in every step, on the trainer's thread. Streaming's state is sealed part by part as before. The group's messages have changed. Nothing was timed on a GPU, or on a lagging standby.
 In one run of `benchmarks.group.audits --gb 2 --members 2 --steps 25`, on two cores for each worker of a shared machine, the median step took 704 ms, against 409 ms with the hashing off.

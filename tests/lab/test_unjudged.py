@@ -147,12 +147,14 @@ def test_steps_whose_predecessors_no_history_holds():
     assert unjudged(run) == {(6, "steps that were not recomputed", None): 1}
 
 
-def test_gradients_of_a_wrong_state_within_the_audits_window():
+def test_gradients_of_a_wrong_state_are_judged_however_large_it_is():
     story = trained(state_bytes=300_000_000)
     story.corrupt("w1")
     story.train(5, flaws={"w1": "state"})
     story.reload("w1", "w0")
-    assert unjudged(story.end()) == {(6, "gradients used from a wrong state", "w1"): 5}
+    findings = check(story.end())
+    assert [(x.promise, x.host) for x in findings.violations] == [(6, "w1")]
+    assert not findings.unjudged
 
 
 def test_a_member_that_a_cut_keeps_out():

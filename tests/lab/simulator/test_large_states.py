@@ -5,7 +5,7 @@ import pytest
 from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.worker import Worker
+from swarmfill.lab.simulator.worker import Worker, _Sleep
 from swarmfill.worker import effects
 from swarmfill.worker.checking.self_check import SelfCheck
 from tests.lab.simulator.staging import (
@@ -111,10 +111,22 @@ def test_a_standbys_flip_is_repaired(late_s):
     assert spare.life.pulls == 2 and not spare.corrupt
 
 
-def test_a_standby_that_is_behind_does_not_hash_every_step(monkeypatch):
-    world, hashes, perform = large_group(), [], Worker._perform
-    spare = world.join(Host("s"), standby=True)
-    world.timeline.run(3)
+@pytest.mark.parametrize("standby", [False, True])
+def test_a_worker_that_is_behind_does_not_hash_every_step(monkeypatch, standby):
+    world = large_group("a", part_bytes=(1 << 18,) * 6)
+    hashes, perform = [], Worker._perform
+    spare = world.join(Host("s"), standby=standby)
+    if standby:
+        world.timeline.run(3)
+    else:  # Its last check has passed, and the updates pile up before it hears that.
+        accept = spare.life._verifying.accept_copy
+
+        def late():
+            yield _Sleep(12.0)
+            yield from accept()
+
+        spare.life._verifying.accept_copy = late
+        run_briskly_until(world, lambda: spare.life.is_cleared)
     world.pause("s", 12.0, trainer_only=True)
 
     def count(worker, effect):

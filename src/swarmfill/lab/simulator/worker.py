@@ -161,7 +161,7 @@ class Worker:
     @property
     def _must_seal(self) -> bool:
         job, life = self._world.job, self.life
-        may_skip = life.standing_by and job.hash_s > CHEAP_HASH_S
+        may_skip = (life.standing_by or life.is_replaying) and job.hash_s > CHEAP_HASH_S
         return job.seals and (life.check.is_sealed or not may_skip)
 
     def describe(self) -> str:

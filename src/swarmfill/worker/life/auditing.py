@@ -16,7 +16,7 @@ log = logging.getLogger(__package__)
 
 CHEAP_HASH_S = 0.02
 _CHECKED_STEPS = 10
-"""A standby that is behind checks one in so many steps."""
+"""A worker that is behind checks one in so many steps."""
 _SUCCESSOR_S = 5.0
 UNHEARD_STEPS, _UNHEARD_S = 10, 10.0
 """How long a dispute may go unheard. A leader that hears of one holds an audit within two steps."""
@@ -48,12 +48,14 @@ class Auditing:
         return not self._life.check.parts and (yield effects.Cost()) > CHEAP_HASH_S
 
     def skips_check(self) -> Flow[bool]:
-        """A standby that is behind checks only some steps, or a slow host would never catch up.
+        """A worker that is behind checks only some steps, or it might never gain on the members.
 
         It gives no gradient, and a flipped bit still shows at the next step that it checks.
         """
         life = self._life
-        may_skip = life.standing_by and life.backlog > 1 and life.step % _CHECKED_STEPS > 0
+        is_new = life.is_joining or not life.verification.confirmed
+        is_behind = (life.is_replaying and is_new) or (life.standing_by and life.backlog > 1)
+        may_skip = is_behind and life.step % _CHECKED_STEPS > 0
         is_sound = not (life.verification.disputes or life.check.changed)
         return may_skip and is_sound and (yield from self._is_dear())
 

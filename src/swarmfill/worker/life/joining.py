@@ -167,7 +167,11 @@ class Joining:
                 yield effects.Clock("replay")
                 yield from self.admit()
         while True:
-            yield from self._replay()
+            life.is_replaying = True
+            try:
+                yield from self._replay()
+            finally:
+                life.is_replaying = False
             yield from self._verifying.verify()
             if life.member or not admit:
                 return

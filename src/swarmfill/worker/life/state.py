@@ -61,7 +61,7 @@ class LifeState:
         self.pulls = 0
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
-        self.is_promoted = False
+        self.is_promoted = self.is_replaying = False
         self.elders: tuple[str, ...] | None = None
         """The standing's `elders`, from when this worker last had a rank."""
         self.repair_step = 0
