@@ -1,17 +1,19 @@
 """A joiner that waits for a second member's word must not keep the group waiting for its root."""
 
-import dataclasses
-
 from swarmfill.group import events
+from swarmfill.worker import effects
 from swarmfill.worker.life import Life
-from tests.worker.world import World, root, standing
+from tests.worker.world import RUN, World, root, standing
 
 
 class DoubtfulWorld(World):
     """One member vouched for the pull, and the others have died. The audit waits for the joiner."""
 
     def pull(self, effect):
-        return dataclasses.replace(super().pull(effect), witnesses=("a",))
+        return effects.Loaded(RUN, super().pull(effect).step, None)  # In parts, so with no root.
+
+    def check(self, effect):
+        return effects.Checked(False, ("a",), alone=True)
 
     def tell(self, effect):
         super().tell(effect)
