@@ -223,6 +223,13 @@ def changed_at_rest(step: int, parts: Sequence[str] = ()) -> NotReproducible:
     )
 
 
+def left_in_dispute(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"Every member has left, and this copy of step {step} differs from the root that they "
+        "logged. A bit may have flipped in it, so prefer a member's checkpoint to its rescue file."
+    )
+
+
 def changed_beside_a_copy(step: int) -> NotReproducible:
     return NotReproducible(
         f"This worker's state changed outside `apply` at step {step}, and another worker holds it "

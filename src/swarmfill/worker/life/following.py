@@ -133,6 +133,8 @@ class Following:
             raise WorkerClosed(ended)
         if not life.is_verified:  # Its repair must give up, so that the old copy is put back.
             raise JoinRefused("every member has left the run")
+        if life.verification.disputes:
+            raise verification.left_in_dispute(life.step)
         log.warning("%s `pull` and `recover` can use this copy until it is stopped.", ended)
         life.stalled, kinds = ended, (events.Standing, events.Behind)
         while not any(isinstance(news, kinds) and news.run != life.run for news in life.news):
