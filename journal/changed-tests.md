@@ -53,3 +53,7 @@
 | `ops/closed_job.py` | Another machine with the very same state may found a forced run. | It holds, since the line and the step must both match. |
 | Tests of limits that asserted the loss itself | A kill's lost step and damaged seeded state passed as tests. | They are expected failures. A late note and a failed step have gained one. |
 | The drills `tie` and `older_restore` | They still expected what earlier fixes had changed. | They follow the manual. All 18 drills then passed once, with parts and a state of 6 MB. |
+| A whole draft with room for two | Its expected failure was rewritten with the fix. | It holds. The earlier draft's step must restore, after a failed pull and after a failed save. |
+| `test_folders`, a killed save's file | It asserted the bug, and now asserts the fix. | It is stricter. |
+| `test_revoking`, a paused standby | An expected failure asked for exit status 1, and its successor asks only that the standby is named and later told. | It is weaker, but the reason holds: [a paused worker and a dead one look alike](bugs/silent-worker-cannot-be-told.md). |
+| `test_ruined_statistics` | It counts the steps that both workers share, and not all steps. | Its bound is the same. |

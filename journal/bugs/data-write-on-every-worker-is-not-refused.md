@@ -1,6 +1,6 @@
 # A write through `.data` that every worker makes may never raise
 
-Subject: Training. Rank 4. Limit.
+Subject: Training. Rank 4. Open.
 
 **Found by.** An independent test of the connectors, by a model, which saw it once.
 
@@ -8,6 +8,6 @@ Subject: Training. Rank 4. Limit.
 
 **Cause.** A joiner lacks the writes of the steps that it replays, which its first audit finds. Once all have the same bytes and make the same writes, no audit sees a difference.
 
-**Why it is a limit.** The workers' states are then equal, and only the refusal is missing. To refuse every such write [would end programs that work](flip-passes-for-the-programs-change.md). The remedy is `after_step`.
+**Why it is hard.** The workers' states are then equal, and only the refusal is missing. To refuse every such write [would end programs that work](flip-passes-for-the-programs-change.md). The remedy is `after_step`.
 
 **Test.** `tests/known/test_adapter.py::test_a_teacher_that_the_loop_moves_through_data_is_refused`

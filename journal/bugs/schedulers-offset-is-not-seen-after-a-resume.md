@@ -1,6 +1,6 @@
 # After a resume, a constant offset in `scheduler.step(count)` is ignored
 
-Subject: Connectors. Rank 2. Limit.
+Subject: Connectors. Rank 2. Open.
 
 **Found by.** A model that read what the journal admits.
 
@@ -8,6 +8,6 @@ Subject: Connectors. Rank 2. Limit.
 
 **Tried.** To require the group's step [refused the resume of loops that work](resume-refused-after-a-skipped-batch.md), and was undone.
 
-**Why it is a limit.** A loop's own count may lag by the batches that it has skipped, or lead by those of an earlier size. It then passes the same numbers as one that means an offset.
+**Why it is hard.** A loop's own count may lag by the batches that it has skipped, or lead by those of an earlier size. It then passes the same numbers as one that means an offset.
 
 **Test.** `tests/known/test_connectors.py::test_an_offset_in_a_schedulers_count_is_refused_after_a_resume`
