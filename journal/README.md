@@ -168,3 +168,5 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Only an uplink that overflows its queue is paced](full-links.md)
 - [What was deleted, and what the source grew to](size.md)
 - [The field's usual words](vocabulary.md)
+- [The review of changed tests](changed-tests.md)
+- [Pulls from members that cannot be dialled](call-backs.md)

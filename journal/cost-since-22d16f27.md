@@ -3,13 +3,15 @@
 `python -m benchmarks.real --billions 0.85 --links scenarios/dense.json --hosts tuned` ran three times for each commit, in turn, on an idle
 machine of 32 cores.
 
-| | 22d16f27 | b4431a84 |
+| | 22d16f27 | 04981d7d |
 | --- | --- | --- |
-| `join`, s | 1.67, 1.71, 1.67 | 1.67, 1.79, 1.69 |
-| a step with nobody joining, ms | 425, 424, 423 | 421, 418, 423 |
-| training lost by the worst donor, s | 0.01, 0.05, 0.01 | 0.01, 0.07, 0.04 |
-| from `join`'s return until its work counts, s | 1.48, 1.40, 1.49 | 1.52, 1.27, 1.47 |
+| `join`, s | 1.71, 1.69, 1.66 | 1.67, 1.68, 1.69 |
+| a step with nobody joining, ms | 425, 422, 423 | 426, 421, 420 |
+| training lost by the worst donor, s | 0.05, 0.01, 0.04 | 0.06, 0.00, 0.02 |
+| from `join`'s return until its work counts, s | 1.43, 1.46, 1.43 | 1.28, 1.46, 1.48 |
 | peak memory above state and model, % | 18 | 18 |
 
 No difference is larger than that between runs. A sync overlaps the steps, so this does not show the crossing that a sum now takes more.
-The 6.7B model, the join of 300 MB and `Replica`'s step, which now hashes its weights, have yet to be timed.
+A series at fabf0d77 met a starved host, and is left out: 22d16f27 joined in 3.3 to 3.5 s there, and the fixed code in 1.8 to 4.0.
+A state that is not streaming's [pays for three hashes a step](bugs/large-states-wrong-gradients-count.md).
+The 6.7B model, a 16-bit model and the join of 300 MB have yet to be timed.

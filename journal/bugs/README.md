@@ -15,6 +15,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | rank | bug | status |
 | --- | --- | --- |
 | 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
+| 1 | [A hung trainer that inherited the run counted as another copy](hung-heir-counts-as-a-copy.md) | Fixed |
 | 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
 | 1 | [A leaver could give the only vote to a frozen worker whose bytes were still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Fixed |
 | 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
@@ -54,15 +55,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A leader that rests waits for its children for good](resting-leader-waits-for-its-children.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
 | 2 | [A learner never asks a member that has stalled, although that member waits for it](learner-shuns-a-stalled-leader.md) | Fixed |
+| 2 | [A leaver kept no file of a step that had yet to reach those who stay](leaver-kept-no-file-of-an-unheard-step.md) | Fixed |
 | 2 | [A lone worker that was restarted under its name was never in `departed`](restarted-lone-worker-never-departs.md) | Fixed |
 | 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Limit |
 | 2 | [A newcomer that lacked descriptors accused all voters, and became the only one](one-accuser-takes-every-vote.md) | Fixed |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
 | 2 | [A small region on more machines held most of the votes](small-region-holds-the-majority.md) | Fixed |
+| 2 | [A standby that led crashed just after every trainer had died](leader-crashes-with-no-ranked-member.md) | Fixed |
+| 2 | [A sum in stripes went unchecked if one checksum was missing](sum-without-a-checksum-goes-unchecked.md) | Fixed |
 | 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Limit |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
-| 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Open |
+| 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Fixed |
 | 2 | [While a founding waited for latecomers, only the founder voted](founder-votes-alone-while-it-waits.md) | Fixed |
 | 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Limit |
 | 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
@@ -77,6 +81,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
+| 3 | [A long check saw growing threads or memory, and one stall](sidecars-may-grow.md) | Open |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
@@ -85,15 +90,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
+| 3 | [A worker behind NAT never finds a group whose members were all replaced while it was away](hidden-worker-knows-no-member.md) | Limit |
 | 3 | [A worker that has lost track of the run tries only a member that has left](lost-worker-tries-only-a-member-that-has-left.md) | Fixed |
-| 3 | [A worker that is away while all whom it knows are replaced never finds the group](absent-worker-knows-no-member.md) | Open |
+| 3 | [A worker that was away while all whom it knew were replaced never found the group](absent-worker-knows-no-member.md) | Fixed |
 | 3 | [A worker that was dropped for hanging is never called back](worker-dropped-for-hanging-is-never-called.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
+| 3 | [After a firewall forgot its connections, sums stalled and a sound member was called slow](forgotten-streams-stall-a-sum.md) | Fixed |
 | 3 | [After a hang and a short cut, a hidden member evicted everybody and locked out the open ones](hidden-member-evicts-both-open-ones.md) | Fixed |
 | 3 | [After one `next_length` the length could never change by vote, and one worker could set it](next-length-sticks.md) | Fixed |
 | 3 | [After one long evaluation, a hung trainer stopped the group for 45 s](evaluation-lengthens-the-wait-for-a-hang.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
-| 3 | [Hidden heirs with full downlinks do not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Open |
+| 3 | [Hidden heirs with full downlinks did not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
@@ -101,8 +108,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
 | 3 | [The founder's death in a run's first seconds stopped it, if most other founders were hidden](founder-is-the-only-voter-for-longer.md) | Fixed |
-| 3 | [The only open member cannot come back if it is too far behind to replay](open-member-too-far-behind-cannot-return.md) | Open |
 | 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Fixed |
+| 3 | [The only open member could not come back if it was too far behind to replay](open-member-too-far-behind-cannot-return.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
@@ -110,6 +117,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`poll` waited while its worker had to pull the state](poll-waits-for-a-pull.md) | Fixed |
 | 3 | [`poll` waited without limit once its worker had been dropped](poll-waits.md) | Fixed |
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
+| 4 | [A dropped worker in a lab of its own waits for as long as the only open member hangs](paused-worker-waits-for-a-hung-open-member.md) | Open |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
 | 4 | [A group in which no member held the state showed no stall for five of its steps](stateless-group-shows-health.md) | Fixed |
 | 4 | [A handshake that was given up logged "Fatal error on SSL protocol"](abandoned-handshake-logs-an-error.md) | Fixed |
@@ -123,17 +131,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A newcomer that everybody can dial waited 2.5 s for its rank](dialable-newcomer-waits-for-knocks.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
+| 4 | [A refused twin's second start ended the sound worker](restarted-twin-ends-the-incumbent.md) | Fixed |
+| 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
-| 4 | [After a recovery's origin has died, the next `recover` takes half a minute](second-recovery-waits-for-the-dead-origin.md) | Open |
+| 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
-| 4 | [If most trainers hang, the sound ones wait for over 30 s](most-trainers-hang-for-half-a-minute.md) | Open |
+| 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |
+| 4 | [In a region of several NATs, a hidden member can pass for open again](hidden-mark-lapses-among-several-nats.md) | Open |
 | 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
-| 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
-| 4 | [One of three members that cannot receive the updates pulls again and again](slow-third-member-pulls-in-a-loop.md) | Open |
+| 4 | [One of several joiners pulled twice, and was admitted a step late](joiner-waits-a-step-for-admission.md) | Fixed |
+| 4 | [One of three members that could not receive the updates pulled again and again](slow-third-member-pulls-in-a-loop.md) | Fixed |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Limit |
+| 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
 ## States
@@ -173,11 +185,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
+| 2 | [A flip in a sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Open |
 | 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
-| 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Open |
-| 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Open |
+| 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Fixed |
+| 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
@@ -186,7 +199,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
-| 2 | [A repair keeps the statistics that the flipped weight has ruined](repair-keeps-ruined-statistics.md) | Open |
+| 2 | [A repair keeps the statistics that the flipped weight has ruined](repair-keeps-ruined-statistics.md) | Fixed |
 | 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
 | 2 | [A right copy is overwritten, because it is credited to a juror that contradicted it](copy-is-credited-to-a-juror-that-contradicted-it.md) | Fixed |
@@ -195,36 +208,46 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A standby kept a half-loaded state when every member left during its repair](standby-outlasts-the-run-with-a-torn-state.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Fixed |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
+| 2 | [A standby that differed from the logged roots was recovered in silence](disputed-standby-becomes-the-run.md) | Fixed |
+| 2 | [A standby that sets one seeded value keeps all of its old ones](own-seed-keeps-all-old-buffers.md) | Open |
 | 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [A survivor that came late to a recovery was not compared with the chosen state](late-survivor-is-not-compared.md) | Fixed |
+| 2 | [A swap of a few frozen rows, or of weights on a GPU, can reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Open |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
+| 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
+| 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
+| 2 | [Partly loaded memory passes for whole if the program cuts it into other arrays](recut-memory-hides-a-partial-load.md) | Open |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
-| 2 | [The only juror's flipped bit beats newcomers and a lone standby](only-jurors-flip-wins.md) | Limit |
+| 2 | [The only juror's flip inside `apply` beats newcomers and a lone standby](only-jurors-flip-wins.md) | Limit |
 | 2 | [The senior juror copied another program's state, and made it the run's](senior-lends-its-seat-to-a-copy.md) | Fixed |
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
+| 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
-| 3 | [A flip in a large state stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Open |
+| 3 | [A flip inside `apply` stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Limit |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
 | 3 | [A flipped bit in an evicted member ended a healthy run with a tie](evicted-members-flip-ties-the-audit.md) | Fixed |
 | 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
 | 3 | [A hung joiner kept the donors' room from every other](hung-joiner-keeps-everybody-out.md) | Fixed |
 | 3 | [A join crashed for lack of room when no part was left to order](stale-lack-of-room-crashes-a-join.md) | Fixed |
+| 3 | [A join is refused while the only proven member is damaged and its trainer is busy](busy-damaged-donor-refuses-joins.md) | Open |
+| 3 | [A join that began in a shortage of descriptors failed, and blamed the credentials](join-fails-in-a-shortage-of-descriptors.md) | Fixed |
+| 3 | [A joiner and an audit waited for each other](joiner-and-audit-wait-for-each-other.md) | Fixed |
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
-| 3 | [A joiner whose links cannot keep up is sometimes refused only after 90 s or more](slow-links-are-refused-late.md) | Open |
+| 3 | [A joiner whose links could not keep up was sometimes refused only after 90 s or more](slow-links-are-refused-late.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
-| 3 | [A pair stops when different parts of a small state flip in each](pair-with-two-flips-stops.md) | Open |
+| 3 | [A pair stops when different parts of a state over 1 MiB flip in each](pair-with-two-flips-stops.md) | Open |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair close to `ulimit -v` can abort its worker](repair-near-the-address-limit-aborts.md) | Fixed |
@@ -240,19 +263,23 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A worker with over 200 neighbors could not join](long-neighbor-list-cannot-join.md) | Fixed |
 | 3 | [An `apply` that raised on a part that had not come ended the join](wrong-parts-end-the-join.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
+| 3 | [An outvoted worker that had also fallen behind waited for ever](wait-for-a-donor-outlives-the-news.md) | Fixed |
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
+| 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
-| 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Open |
+| 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
 | 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
 | 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
 | 3 | [`found` took a state that a failed `transfer.pull` had half overwritten](found-takes-a-half-pulled-state.md) | Fixed |
+| 3 | [`ndarray.resize` raises on an array of the state](array-cannot-be-resized-in-place.md) | Open |
 | 3 | [`touches` read a transposed common array before it was loaded](touches-reads-an-unloaded-table.md) | Fixed |
 | 4 | [A changing layout multiplied a donor's budget](new-layout-multiplies-the-budget.md) | Fixed |
-| 4 | [A damaged worker is not repaired while every other copy is behind NAT](damaged-worker-cannot-dial-a-copy.md) | Open |
+| 4 | [A damaged worker was not repaired while every other copy was behind NAT](damaged-worker-cannot-dial-a-copy.md) | Fixed |
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
+| 4 | [A joiner does not take on an array's read-only flag](joiner-lacks-a-read-only-flag.md) | Open |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A joiner waits for parts that later joiners are to fetch](joiner-waits-for-later-joiners.md) | Open |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
@@ -261,6 +288,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A wrong declaration of parts costs a joiner three pulls](healed-group-leaves-a-worker-out.md) | Open |
 | 4 | [After any excuse, the simulator's judge no longer checked the repairs of parts](judge-excuses-every-later-part-repair.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
+| 4 | [Joiners under a small budget waited 10 s for each other](joiners-wait-for-each-others-room.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
 | 4 | [The judge counts a worker and its copy as two voices](judge-counts-a-chain-of-copies-as-two-voices.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
@@ -268,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [The simulator takes falling behind for being outvoted](simulator-takes-falling-behind-for-a-verdict.md) | Fixed |
 | 4 | [The simulator's judge took a flip that undid another for a verified copy](judge-takes-an-undone-flip-for-a-right-copy.md) | Fixed |
 | 4 | [The simulator's judge took a worker that had left for one that was stopped](worker-stops-beside-two-right-copies.md) | Fixed |
+| 4 | [Under a small budget, a join waits for a slow checkpoint](join-waits-for-a-slow-checkpoint.md) | Open |
 | 4 | [`recover` asks a question that its operator lacks the facts to answer](simulated-operator-picks-the-wrong-state.md) | Fixed |
 
 ## Operators
@@ -311,6 +340,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [An old handover's copy was restored in place of an earlier or missing checkpoint](old-handover-copy-undoes-going-back.md) | Fixed |
 | 1 | [Fifteen seconds without threads end every member](thread-limit-ends-every-member.md) | Fixed |
 | 1 | [Going back in a bucket went too far](going-back-in-a-bucket-goes-too-far.md) | Fixed |
+| 1 | [In a closed job, going back raced the vote of a pending handover](going-back-races-the-handovers-vote.md) | Fixed |
 | 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
 | 1 | [Lapsed certificates ended every survivor and holder, unsaved](expiry-ends-the-last-copies.md) | Fixed |
 | 1 | [One member's NaN in seeded state replaced a good file](seeded-nan-replaces-file.md) | Fixed |
@@ -349,12 +379,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
+| 2 | [A forced founder yielded to another machine's restore, and then founded too](forced-founder-yields-and-founds.md) | Fixed |
 | 2 | [A founder with no copy failed at each start, and all waited for it](founder-killed-while-saving-stops-all.md) | Fixed |
+| 2 | [A handover's note passed for a saved copy, so the last survivor could not be recovered](note-passes-for-a-saved-copy.md) | Fixed |
 | 2 | [A holder answered `/ready` in the middle of its pull](holder-is-ready-in-mid-pull.md) | Fixed |
+| 2 | [A holder's first save could keep it from applying any update](holders-first-save-blocks-its-updates.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
+| 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Limit |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
+| 2 | [A notice during a handover's failing save left no rescue file](notice-in-a-failing-handover-save.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
@@ -375,12 +410,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A stray that never had the name ends a lone run's checkpoints](stray-that-never-had-the-file-wins.md) | Fixed |
 | 2 | [A worker that died before it wrote its note could not vote](restarted-worker-has-no-vote.md) | Fixed |
 | 2 | [A writer deleted moved data whose manifests had yet to arrive](slow-move-of-a-bucket-loses-its-data.md) | Fixed |
-| 2 | [A writer that wakes at its rename makes an earlier step current](woken-writer-takes-the-name.md) | Open |
+| 2 | [A writer that woke at its rename made an earlier step current](woken-writer-takes-the-name.md) | Fixed |
 | 2 | [After a move, six saves thinned out nearly all of the history](moved-bucket-loses-its-history.md) | Fixed |
 | 2 | [After going back, a requeue advised the state that was given up](requeue-after-going-back-advises-the-bad-state.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
 | 2 | [An unattended restart preferred NaN to a sound checkpoint](restart-prefers-a-nan-checkpoint.md) | Fixed |
+| 2 | [An undo on a worker that had missed the last handover was dropped in silence](undo-to-an-earlier-handover-is-dropped.md) | Fixed |
 | 2 | [An undo was dropped if a program that always restores was up first](undo-loses-to-a-restoring-program.md) | Fixed |
 | 2 | [An unreadable `FILE` stopped every pull on a disk that was already full](unreadable-file-on-a-full-disk-saves-nothing.md) | Fixed |
 | 2 | [An unreadable `FILE` stopped every save on a disk of the advised size](unreadable-file-fills-the-advised-disk.md) | Fixed |
@@ -388,14 +424,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Any state took the name of a checkpoint that the writer was not allowed to read](unreadable-file-is-replaced.md) | Fixed |
 | 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
 | 2 | [During a DiLoCo worker's repair, the save began 25 s after SIGTERM](notice-waits-for-a-diloco-repair.md) | Fixed |
+| 2 | [Going back to a file with another name did not give up the bad run](kept-file-leaves-the-bad-run-current.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
 | 2 | [NaN replaced a damaged checkpoint](nan-takes-over-from-a-damaged-checkpoint.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
 | 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
 | 2 | [No checkpoint could be written on a file system without `flock`](no-locks-no-checkpoint.md) | Fixed |
+| 2 | [No rescue file was written while another thread applied an update](no-rescue-file-during-an-apply.md) | Fixed |
 | 2 | [Of two runs that train, `pull` can save the one that was given up](two-live-runs-look-alike.md) | Fixed |
 | 2 | [On a machine that has never trained, the shipped job takes a bare mount point that is not in fstab for a new volume](new-machine-beside-bare-mount-point.md) | Fixed |
 | 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
+| 2 | [One deletion in vain kept a later last save from making room](deletion-in-vain-binds-a-last-save.md) | Fixed |
 | 2 | [One pull during a stall hands the timer to a lone stray](one-stall-hands-the-timer-to-a-stray.md) | Fixed |
 | 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
 | 2 | [One stall gave the timer to a former run's leftover, if that run had an older file](leftover-with-an-older-file-keeps-the-timer.md) | Fixed |
@@ -409,20 +448,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
 | 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Limit |
 | 2 | [Where a folder cannot be synced, a handover ended the run and nobody saved](handover-needs-a-folder-sync.md) | Fixed |
+| 2 | [With large or tiny updates, a holder with no room never gave a stalled save up](holder-misjudges-its-backlog.md) | Fixed |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Limit |
-| 2 | [With room for two files, the next pull still writes into a whole draft](whole-draft-goes-with-room-for-two.md) | Open |
+| 2 | [With room for two files, the next pull still wrote into a whole draft](whole-draft-goes-with-room-for-two.md) | Fixed |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
 | 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
-| 2 | [Without a `handover_folder`, a crash just after going back can bring the later checkpoint back](crash-just-after-going-back.md) | Open |
+| 2 | [Without a `handover_folder`, a crash just after going back brought the later checkpoint back](crash-just-after-going-back.md) | Fixed |
+| 2 | [Without file locks, two writers of a handover's note could erase a vote](note-is-unlocked-without-flock.md) | Fixed |
 | 2 | [`pull` saved two unproven survivors' newer step, and not the one that the jurors held](unconfirmed-pair-displaces-the-jurors.md) | Fixed |
 | 2 | [`recover` passes over a survivor between two runs that holds the same step](recover-passes-over-an-equal-copy.md) | Fixed |
 | 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
 | 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
 | 2 | [`revoke oslo` reported success, and shut nobody out](bare-name-revokes-nobody.md) | Fixed |
-| 2 | [`revoke` does not know of a paused standby whose address it is not given](revoke-misses-a-silent-standby.md) | Open |
+| 2 | [`revoke` did not know of a cut-off standby whose address it was not given](revoke-misses-a-silent-standby.md) | Fixed |
+| 2 | [`revoke` succeeded although a member was dropped before it had confirmed](revoke-passes-over-a-dropped-member.md) | Fixed |
 | 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
 | 2 | [`scancel --full --signal=TERM` killed the workers unsaved](slurm-full-term-kills-workers-unsaved.md) | Fixed |
+| 2 | [`should_found` was true beside a live run whose certificates had expired](founder-ignores-an-expired-run.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
 | 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
@@ -450,6 +493,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A waiting machine ignored its renewed certificate](waiter-ignores-its-renewal.md) | Fixed |
 | 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
 | 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
+| 3 | [After an undo and a second upgrade, a restart waited for a checkpoint that never existed](second-upgrade-finds-a-stale-mark.md) | Fixed |
 | 3 | [After an undo, the next handover never started its run](handover-after-an-undo-never-starts.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [In a hidden partition, Slurm workers had no addresses](slurm-hidden-partition-has-no-addresses.md) | Fixed |
@@ -469,28 +513,34 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`status` says that training goes on when voters return that have been restarted](status-waits-for-restarted-voters.md) | Fixed |
 | 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
+| 4 | [A handover's check of room misses different `handover_folder`s on one volume](unlike-folders-share-a-volume.md) | Open |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A killed worker's draft blocked a later handover](killed-handover-leaves-a-draft.md) | Fixed |
-| 4 | [A lone worker that ends with an error can leave two rescue files](failed-worker-leaves-two-rescue-files.md) | Open |
+| 4 | [A lone worker that ended with an error could leave two rescue files](failed-worker-leaves-two-rescue-files.md) | Fixed |
 | 4 | [A metrics port that was busy at the start was never served](busy-metrics-port-is-never-served.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
+| 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |
 | 4 | [A worker that left by `interrupt` was listed as killed](interrupted-worker-is-listed-as-killed.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
+| 4 | [The key of a lab's worker could be installed under a second name](labs-key-gets-a-bare-name.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
 | 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
+| 4 | [`handover` refused if a member had died since its question](death-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
+| 4 | [`revoke` failed although all had confirmed, if a member's advertised address was out of reach](revoke-fails-through-a-tunnel.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
 
 ## Training
 
 | rank | bug | status |
 | --- | --- | --- |
+| 1 | [A 16-bit model's weights went on moving with no gradient](untrained-narrow-weights-wander.md) | Fixed |
 | 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
 | 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
@@ -543,7 +593,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
-| 2 | [A `LambdaLR`'s new function is one step late if it reads an object](new-function-is-one-step-late.md) | Open |
+| 2 | [A `LambdaLR`'s new function was one step late if it read an object](new-function-is-one-step-late.md) | Fixed |
 | 2 | [A `collate_fn` that drops unreadable samples hid an outage, and sound samples were given up](dropping-collate-hides-an-outage.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
 | 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Fixed |
@@ -555,8 +605,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
+| 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Open |
 | 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
-| 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Open |
+| 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Limit |
 | 2 | [A new function in a `MultiplicativeLR` went on from the old one's rate](new-function-is-not-replayed.md) | Fixed |
 | 2 | [A new rate for one group undid a plateau's reductions in all](new-rate-undoes-a-plateau.md) | Fixed |
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
@@ -587,12 +638,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A spike's rounding error outlasted its clipping](quantized-spike-outlasts-its-clipping.md) | Fixed |
 | 2 | [A stage under Replica never got the batches that a DiLoCo had leased](next-stage-forgets-leased-batches.md) | Fixed |
 | 2 | [A streaming `join` returns with a flipped bit that it has already found](join-returns-before-a-known-repair.md) | Fixed |
+| 2 | [A streaming checkpoint of 22d16f27 did not restore into its own tied model](old-checkpoint-of-tied-weights-is-refused.md) | Fixed |
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
-| 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Open |
+| 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Limit |
+| 2 | [A wild worker counted in full while the others were on their first step](slow-first-steps-let-a-wild-worker-in.md) | Fixed |
+| 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Fixed |
 | 2 | [A worker that trained inside an `except` clause got a sound batch given up when it left](handled-exception-bans-a-sound-batch.md) | Fixed |
 | 2 | [A worker that was held back still moved a quiet part more than all the others](weights-move-too-far-beside-a-held-worker.md) | Fixed |
+| 2 | [A worker that was left alone was its own median](lone-survivor-is-not-screened.md) | Fixed |
 | 2 | [A worker whose gradients were wild at the group's rate was not held back](wild-gradients-pass.md) | Fixed |
 | 2 | [A worker with the same program was refused when its schedule restarted](same-program-refused-at-schedules-restart.md) | Fixed |
 | 2 | [A write that was undone made a second `found` train a round twice](evaluation-before-founding-again-repeats-samples.md) | Fixed |
@@ -603,10 +658,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
 | 2 | [After a second `found` in one process, the DiLoCos saved only beside the checkpoint](second-found-never-takes-the-checkpoint.md) | Fixed |
 | 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
-| 2 | [After an error in the middle of an optimizer's step, no worker can save](half-a-step-cannot-be-saved.md) | Limit |
+| 2 | [After an error in a step, the run goes on only from its checkpoint or from a half-changed state](failed-step-leaves-no-exact-state.md) | Limit |
+| 2 | [After an error in the middle of an optimizer's step, no worker could save](half-a-step-cannot-be-saved.md) | Fixed |
 | 2 | [An empty joiner's `Lookahead` pulled the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Fixed |
 | 2 | [An empty joiner's `Lookahead` still shrank the model if a parameter had no gradient](empty-joiner-with-an-unused-parameter.md) | Fixed |
-| 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Limit |
+| 2 | [An error in `after_step` ended every worker, and none could save](error-in-apply-loses-state.md) | Fixed |
 | 2 | [An inner optimizer that hides the weights undid each sync in silence](own-ftrl-undoes-every-sync.md) | Fixed |
 | 2 | [An inner optimizer that takes its reference when it is made decays towards a joiner's random start](joiner-decays-towards-its-random-start.md) | Fixed |
 | 2 | [An inner optimizer's statistics were refused as copies of the weights](statistics-are-refused-as-copies-of-the-weights.md) | Fixed |
@@ -621,28 +677,33 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Each sync moved the reference of a wrapper whose rate the trial did not reach](reference-moves-if-the-trial-misses-the-rate.md) | Fixed |
 | 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
+| 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Open |
+| 2 | [In a run's first steps, a small outage that gives `None` passes for a filter](nones-pass-for-a-filter.md) | Limit |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
 | 2 | [One bad sample made a short outage last five minutes, and hid the next](bad-sample-prolongs-an-outage.md) | Fixed |
 | 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
+| 2 | [One trained row for padding let the other tables' rows move](one-padding-row-moves-the-others.md) | Fixed |
 | 2 | [One unreadable sample of a slow data set got its workers dropped](probes-get-the-worker-dropped.md) | Fixed |
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Fixed |
 | 2 | [One wild or huge buffer kept the others from training](wild-buffer-freezes-the-others.md) | Fixed |
 | 2 | [One worker's too low rate was forced on a sound replacement](low-rate-survivor-holds-back-the-sound.md) | Fixed |
 | 2 | [Plain DiLoCo counted a slow worker's samples for a fraction](plain-diloco-discounts-a-slow-workers-samples.md) | Fixed |
+| 2 | [Plain DiLoCo forgot that it held a missed round's work](kept-round-loses-its-weight.md) | Fixed |
 | 2 | [Quantizing made untrained weights drift in one direction](untrained-weights-drift.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
-| 2 | [Samples count twice if a program edits its weights between two adapters, beside an unused parameter](edited-stage-counts-twice.md) | Open |
+| 2 | [Samples count twice if a program edits its weights between two adapters, beside an unused parameter](edited-stage-counts-twice.md) | Fixed |
+| 2 | [Several fixes leave a wrong count, or a rare case unguarded](smaller-wrong-results.md) | Open |
 | 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Fixed |
 | 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Fixed |
 | 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
 | 2 | [Steps without a gradient got sound samples skipped](idle-steps-get-samples-skipped.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
-| 2 | [The first few failures of a small outage can pass for bad samples](first-failures-of-an-outage.md) | Open |
+| 2 | [The first few failures of a small outage can pass for bad samples](first-failures-of-an-outage.md) | Fixed |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
@@ -654,6 +715,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Under DiLoCo, workers with equal weights ended with different models](buffers-differ-under-diloco.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
 | 2 | [Under LoRA, master weights in an attribute were accepted, and undid every sync](lora-hides-master-weights-in-an-attribute.md) | Fixed |
+| 2 | [Under `Replica`, a damaged worker's far larger gradients counted](header-hides-a-damaged-gradient.md) | Fixed |
 | 2 | [Under `Replica`, the last member's note used a step that no scheduler or hook saw](last-word-skips-a-step.md) | Fixed |
 | 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
 | 2 | [Under plain `DiLoCo` with a 16-bit model, an idle majority held back the only trainer](idle-majority-silences-plain-diloco.md) | Fixed |
@@ -693,8 +755,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A run that was restored with fewer epochs could never end](fewer-epochs-never-end.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
-| 3 | [A sound hand-written optimizer can be refused in mid-run as undoing the syncs](sound-sgd-is-refused.md) | Open |
+| 3 | [A sound hand-written optimizer can be refused in mid-run as undoing the syncs](sound-sgd-is-refused.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
+| 3 | [A sound worker that replaces all trainers of a converged run can be held back for good](fresh-replacement-is-held-for-good.md) | Open |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
@@ -702,13 +765,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
 | 3 | [An optimizer that checks the values it loads could never join](validating-load-fails-every-join.md) | Fixed |
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
+| 3 | [An optimizer's step that finds no memory ends its worker](optimizer-without-memory-ends-the-worker.md) | Open |
+| 3 | [Bad batches that come last in the data take up to 160 tries each](last-bad-batches-take-long.md) | Limit |
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Fixed |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
-| 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Open |
-| 3 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Limit |
+| 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Fixed |
+| 3 | [Sharing a tensor again under another strategy can crash a read](sharing-again-crashes-a-read.md) | Open |
+| 3 | [The code has never run on a GPU, and several platforms are untried](never-run-on-a-gpu.md) | Open |
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
 | 3 | [Under streaming, a slow batch was taken from its trainer just as that had finished it](slow-batch-is-taken-as-it-ends.md) | Fixed |
@@ -716,23 +782,31 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 3 | [`save` ended a streaming worker that could have been repaired](save-ends-a-worker-that-could-be-repaired.md) | Fixed |
+| 4 | [A restore into a portable optimizer dropped settings in silence](portable-restore-drops-settings.md) | Fixed |
 | 4 | [A sound streaming worker was named as held back](sound-worker-is-named-as-held-back.md) | Fixed |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
+| 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Open |
+| 4 | [A weight that a mask holds still gets its neighbors' rounding noise](masked-weights-get-noise.md) | Open |
+| 4 | [A write through `.data` that every worker makes may never raise](data-write-on-every-worker-is-not-refused.md) | Open |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
 | 4 | [After a restore with a new batch size, streaming's last round comes in short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
+| 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
+| 4 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Open |
 | 4 | [The joiner of a long table of rates copied it every few hundred steps that it played](table-joiner-copies-it-for-every-mark.md) | Fixed |
 | 4 | [Under DiLoCo, `skipped` can count samples that were trained on](skipped-counts-trained-samples.md) | Fixed |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
+| 4 | [Under the DiLoCos, a DDP wrapper that is made after `found` or `join` is not refused](late-ddp-wrapper-is-not-seen.md) | Open |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
+| 4 | [With an unknown optimizer that shares a statistic, each joiner pulls up to three times](each-joiner-tries-parts-again.md) | Open |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
-| 4 | [Work counts for more when a worker misses a sync](missed-sync-counts-for-more.md) | Open |
+| 4 | [Work counts for more when a worker misses a sync](missed-sync-counts-for-more.md) | Fixed |
 
 ## Connectors
 
@@ -779,15 +853,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `save_state` before the run is passed over for the hidden copy](save-before-the-run-loses-to-the-copy.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
-| 2 | [A callback cannot call off a checkpoint that is made up between evaluations](made-up-checkpoint-cannot-be-called-off.md) | Limit |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
-| 2 | [A file of a killed save counts as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Limit |
+| 2 | [A file of a killed save counted as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Fixed |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
 | 2 | [A file with an old time, a link to a folder or an empty folder is lost when `Trainer` saves over an earlier checkpoint](older-file-is-lost-with-the-earlier-checkpoint.md) | Fixed |
 | 2 | [A finished `Trainer` run that is started again deletes the files that were added to its last checkpoint](restart-deletes-files-in-the-last-checkpoint.md) | Fixed |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
+| 2 | [A hook that clears a mount point deletes the spare copy too](hook-clears-a-mount-point.md) | Open |
 | 2 | [A hook that deletes by a recursive pattern also deletes in the hidden copy](hook-deletes-inside-the-hidden-copy.md) | Fixed |
 | 2 | [A hook that deletes its own folder deletes the copy, and a kill then leaves no checkpoint](hook-deletes-the-hidden-copy.md) | Fixed |
 | 2 | [A hook that unlinked its folder's files hid the whole copy](hook-unlinks-the-mark.md) | Fixed |
@@ -796,10 +870,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
 | 2 | [A joiner lacked a state that hooks put in the checkpoint](checkpoint-hooks-state-is-not-shared.md) | Fixed |
+| 2 | [A joiner lacked the state of a subclass of `ModelCheckpoint`](savers-subclass-state-is-not-shared.md) | Fixed |
 | 2 | [A joiner lacked the state of a subclass of the tool's own callback](subclass-state-is-not-shared.md) | Fixed |
 | 2 | [A joiner lacked the values that a callback converts for JSON](converted-callback-state-is-not-shared.md) | Fixed |
 | 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
+| 2 | [A joiner trained against another reference model under TRL's `sync_ref_model`](synced-reference-is-not-shared.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
 | 2 | [A key that was not text kept a whole state from joiners](enum-key-hides-a-state.md) | Fixed |
 | 2 | [A kill during a save destroyed a folder that a hook had only renamed](killed-writer-loses-renamed-folder.md) | Fixed |
@@ -841,10 +917,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
+| 2 | [After a resume, a constant offset in `scheduler.step(count)` is ignored](schedulers-offset-is-not-seen-after-a-resume.md) | Open |
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
+| 2 | [An earlier run's writer on a suspended machine can wake, write and die unseen](woken-writer-dies-unseen.md) | Limit |
+| 2 | [An epoch's last step read the next epoch's samples too early](step-reads-the-next-epochs-samples.md) | Fixed |
 | 2 | [An unfinished folder was taken for the best, and the whole best was deleted](killed-writer-costs-the-best-checkpoint.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
@@ -867,9 +946,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
 | 2 | [What a save wrote beside its checkpoint's folder was deleted](files-beside-checkpoint-are-deleted.md) | Fixed |
 | 2 | [Where file times count whole seconds, a save could overlook its own files](coarse-file-times-hide-a-write.md) | Fixed |
+| 2 | [With `drop_last` and an unreadable sample, a tool's loop went back an epoch](dropped-tail-reopens-an-epoch.md) | Fixed |
 | 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
+| 2 | [`Trainer` counted only its own worker's tokens](tokens-seen-are-one-workers.md) | Fixed |
 | 2 | [`Trainer` ignored a callback's `should_epoch_stop`](trainer-ignores-epoch-stop.md) | Fixed |
 | 2 | [`Trainer`'s checkpoint takes over files of the one that it replaces, and a resume loads them](checkpoint-inherits-an-earlier-runs-files.md) | Fixed |
 | 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
@@ -890,16 +971,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
 | 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
-| 3 | [A paused writer that wakes, writes and dies at once can spoil another's save](woken-writer-dies-unseen.md) | Limit |
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
 | 3 | [After a killed writer, each save to one name needed room for three, and waited 10 s](takeover-needs-a-third-copy.md) | Fixed |
 | 3 | [An Accelerate run that had skipped a batch could not be resumed](resume-refused-after-a-skipped-batch.md) | Fixed |
+| 3 | [Another program may read a mix during or after an unfinished save in place](other-programs-read-a-mix.md) | Limit |
 | 3 | [Another program may read a part or a mix of a checkpoint that the program's own code helps to write](in-place-save-shows-a-mix.md) | Fixed |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
-| 3 | [Hooks of `save_state` that need a real checkpoint get the joiner refused](save-hooks-refuse-the-joiner.md) | Open |
+| 3 | [Hooks of `save_state` that need a real checkpoint got the joiner refused](save-hooks-refuse-the-joiner.md) | Fixed |
 | 3 | [In a checkpoint, a subclass's `save_model` returns `None`](save-model-returns-nothing-in-a-checkpoint.md) | Fixed |
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
@@ -916,11 +997,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`push_to_hub` uploaded a killed save's spare, with its optimizer](push-to-hub-uploads-the-spare.md) | Fixed |
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
-| 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Limit |
+| 4 | [A callback cannot always call off a checkpoint that is made up](made-up-checkpoint-cannot-be-called-off.md) | Limit |
+| 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Open |
+| 4 | [A saving hook that needs an unusual folder name gets a joiner refused until its donor has saved](odd-folder-name-refuses-the-joiner.md) | Open |
 | 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Fixed |
 | 4 | [A writer that is taken for dead just after it has made its claim raises `FileNotFoundError`](writer-taken-for-dead-as-it-claims-raises.md) | Fixed |
+| 4 | [An average over epochs is validated one update later than under Lightning alone](validation-sees-the-epochs-own-update.md) | Open |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Fixed |
 | 4 | [Lightning's order followed only `seed_everything`](lightning-order-ignores-seed.md) | Fixed |
+| 4 | [Nobody can join a Lightning run of size 1 whose average has its own hook](own-averaging-hook-refuses-joiners.md) | Open |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
 | 4 | [Under Lightning, draws in the hooks after a step differed by worker](lightning-draws-apart-between-steps.md) | Fixed |
 | 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
@@ -936,6 +1021,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`doctor` predicted 7.8 s for a join of 41 s](doctor-ignores-the-updates-streams.md) | Fixed |
 | 2 | [`doctor` predicted a quick join that the budgets forbade](doctor-passes-impossible-join.md) | Fixed |
 | 2 | [`doctor` said that a join of 0.4 s would never catch up](doctor-refuses-easy-join.md) | Fixed |
+| 2 | [`doctor` took the worker on its own host for a measure of that host's links](doctor-measures-the-worker-beside-it.md) | Fixed |
 | 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
 | 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
 | 3 | [A hung standby could keep a joiner's orders for good](hung-standby-keeps-its-orders.md) | Fixed |
@@ -945,6 +1031,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
+| 3 | [Four failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [Many links that slow down at once cost a large group a minute of slow training](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
@@ -953,13 +1040,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
+| 4 | [A join from far donors is 20 to 110 ms slower than at 3bb0b7c](far-joins-became-slower.md) | Open |
 | 4 | [A join of 200,000 small arrays takes about 2 s](many-tensors-slow-join.md) | Open |
 | 4 | [A joiner could ask neither a slow peer nor the members](passed-over-peer-blocks-imports.md) | Fixed |
 | 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
 | 4 | [A joiner with many cores pulls more bytes twice](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
-| 4 | [A peer that once measured as very slow is not used again](misread-peer-is-not-used-again.md) | Open |
+| 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
+| 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
 | 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
@@ -968,12 +1057,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [One member's slow uplink set the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Fixed |
 | 4 | [One replaced array slowed every later step of a tree with many arrays](one-replacement-slows-every-step.md) | Fixed |
+| 4 | [Several mended faults still cost more time than they need to](faults-that-still-cost-time.md) | Open |
+| 4 | [Several targets for time and memory are missed](other-speeds-are-missed.md) | Open |
 | 4 | [Some bad values waited for ever, gave a traceback, or passed](bad-values-wait-or-pass.md) | Fixed |
 | 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits 4 s](first-joiner-behind-nat-waits.md) | Open |
+| 4 | [The lab passes a run that it could not judge, and the check has blind spots](judges-excuse-too-much.md) | Open |
 | 4 | [The manual's pages contradicted each other in 15 places](pages-contradict-each-other.md) | Fixed |
 | 4 | [The queue at a fast joiner's link reaches 7 ms](fast-joiners-queue-reaches-7-ms.md) | Open |
 | 4 | [Training waits for a checkpoint that the donors' budgets cannot hold](checkpoint-waits-under-a-budget.md) | Open |
+| 4 | [Transposed arrays hash slowly, and transposed tensors are copied whole](transposed-states-cost-more.md) | Open |
 | 4 | [Two socket options did harm on older kernels](socket-options-harm-older-kernels.md) | Fixed |
 | 4 | [Under `torchrun`, the manual's sync of a 7B model could not keep pace](sync-under-torchrun-is-too-slow.md) | Fixed |
 | 4 | [`status --watch` froze for 3 s for each hidden member](watch-waits-for-hidden-members.md) | Fixed |
