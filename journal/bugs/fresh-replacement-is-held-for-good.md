@@ -11,4 +11,4 @@ It was held back, and training stopped, as the log and `status` said.
 
 **Not tried.** The group could remember how large a fresh optimizer's sound offers have been, and allow a newcomer that.
 
-**Test.** `tests/known/test_offers.py::test_a_sound_replacement_of_all_trainers_is_not_held_for_good`
+**Test.** `tests/known/test_offers.py::test_a_sound_replacement_of_all_trainers_is_not_held_for_good`. `test_stable_holders_keep_the_run_alive_when_every_worker_dies` counts as an expected failure if, and only if, it times out with its replacement held back.
