@@ -64,7 +64,7 @@ def test_stable_holders_keep_the_run_alive_when_every_worker_dies(run):
     try:
         replacement.train()
     except AssertionError:
-        if "w2" in replacement.worker.held_back:
+        if run.status("w2")["report"]["held_back"]:
             pytest.xfail("journal/bugs/fresh-replacement-is-held-for-good.md")
         raise
     assert run.status("w2")["group"]["run"] == identity
