@@ -57,3 +57,20 @@
 | `test_folders`, a killed save's file | It asserted the bug, and now asserts the fix. | It is stricter. |
 | `test_revoking`, a paused standby | An expected failure asked for exit status 1, and its successor asks only that the standby is named and later told. | It is weaker, but the reason holds: [a paused worker and a dead one look alike](bugs/silent-worker-cannot-be-told.md). |
 | `test_ruined_statistics` | It counts the steps that both workers share, and not all steps. | Its bound is the same. |
+
+## A bound that passed by its seeds
+
+`test_a_new_proposer_does_not_wait_again_for_those_below_a_silent_head` bounded the whole gap by 2.6 s, and from 7d835eee one of its four seeds took 2.603 s.
+That gap includes the step's age when the proposer dies, which is 1.22 to 1.62 s according to the seed. These are simulated seconds over 60 seeds, as the mean and the most.
+
+| commit | whole gap | seeds over 2.6 s | from the death | from the first bid |
+| --- | --- | --- | --- | --- |
+| 22d16f27 | 2.347, 2.608 | 1 | 0.91, 1.02 | 0.27, 0.34 |
+| 8829ff33, where it passed | 2.419, 2.651 | 2 | 1.00, 1.10 | 0.37, 0.47 |
+| 8c6a2071, where it failed | 2.413, 2.652 | 3 | 1.01, 1.10 | 0.37, 0.47 |
+| 8c6a2071 without the rule under test | 2.827, 3.215 | 45 | 1.42, 1.70 | 0.78, 1.02 |
+
+So 7d835eee slowed nothing. The earlier rise of 0.1 s is about the round trip in which a member says that it has the update, but was not bisected.
+
+The test now has twelve seeds, the old four among them. It allows 1.15 s from the death, where the old bound left 0.99 to 1.38 s and 1.20 s on average.
+It also allows only 0.55 s from the first bid and for each later step. The whole gap keeps the promise's bound of 3 s. The change's author wrote this section.

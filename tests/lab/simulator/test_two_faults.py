@@ -82,17 +82,29 @@ def test_a_learner_with_a_dead_source_hears_from_the_proposer_why_steps_stop(mon
     assert standby.sidecar.status.stall_cause == "majority"
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(12))
 def test_a_new_proposer_does_not_wait_again_for_those_below_a_silent_head(seed):
-    world = group("abcd" * 3, seed)
+    """Timed from the proposer's death, since the seed decides how old the step is by then."""
+    world, bids = group("abcd" * 3, seed), []
     take_steps(world, 4)
-    world.timeline.run(seed / 10)
+    world.timeline.run(seed % 4 / 10)
     since, lost = len(world.checker.step_times) - 1, view(world).trees["b"][::2]
     world.cut(lost, [name for name in world.workers if name not in lost])
     world.timeline.run(1.3)  # Just too soon for the step to end.
+    killed_at, step = world.timeline.now, len(world.checker.step_times)
+
+    def see(sender, receiver, body, size):
+        if isinstance(body, Prepare):
+            bids.append(world.timeline.now)
+
+    watch(world, see)
     world.kill("w0", silent=True)
     take_steps(world, 6)
-    assert max(gaps_s(world, since)) < 2.6
+    ended_at = world.checker.step_times[step]
+    assert 0 < ended_at - bids[0] < 0.55  # With a second wait it is over 0.9.
+    assert ended_at - killed_at < 1.15
+    assert max(gaps_s(world, step)) < 0.55
+    assert max(gaps_s(world, since)) < 3
 
 
 @pytest.mark.parametrize("seed", range(12))
