@@ -13,6 +13,7 @@ import torch
 from accelerate import checkpointing
 
 from swarmfill.errors import ProtocolError
+from swarmfill.torch.integrations import sendable
 
 Naming = tuple[str, bool]
 """A folder's name, and whether a hook gets it as a `Path` and not as text."""
@@ -51,10 +52,20 @@ class SaveStateHooks:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Accelerate's own files are large, so they are written only for hooks that need them."""
+        if self._holds(state):
+            return None
         if not any(added for _, added in state["weights"]):
             with contextlib.suppress(Exception):
                 return self._load(state, whole=False)
         return self._load(state, whole=True)
+
+    def _holds(self, state: dict[str, Any]) -> bool:
+        """Whether the hooks save the same here, in a folder of that name. A load may be lossy."""
+        try:
+            own = self._save(state["naming"])
+            return sendable.same(sendable.of(own, {}), sendable.of(state, {}))
+        except Exception:  # A hook may have nothing to save until it has loaded.
+            return False
 
     def _save(self, naming: Naming) -> dict[str, Any]:
         models, first = list(self._accelerator._models), self._weights()
@@ -96,8 +107,10 @@ class SaveStateHooks:
             for places, added in left
         ]
         save, rest = checkpointing.save_accelerator_state, (0, tool.step, tool.scaler)
-        save(folder, weights, [], [], [], *rest, safe_serialization=False)
-        save(folder, weights, tool._optimizers, tool._schedulers, [], *rest)
+        stepped = tool._optimizers, tool._schedulers
+        save(folder, weights, *stepped, [], *rest, safe_serialization=False)
+        if all(torch.is_tensor(value) for each in weights for value in each.values()):
+            save(folder, weights, [], [], [], *rest)  # Safetensors holds nothing else.
         for at, each in enumerate(tool._custom_objects):
             if each is not tool._progress:
                 checkpointing.save_custom_state(each, folder, at)
