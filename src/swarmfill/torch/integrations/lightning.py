@@ -11,7 +11,7 @@ from typing import Any
 import lightning
 import torch
 from lightning.pytorch import callbacks
-from lightning.pytorch.loops import _FitLoop
+from lightning.pytorch.loops import _FitLoop, _TrainingEpochLoop
 from lightning.pytorch.loops.fit_loop import RestartStage
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.trainer import call
@@ -38,6 +38,7 @@ require_names(
     lightning,
     {
         _FitLoop: "on_iteration_done restarted_mid_epoch _should_accumulate",
+        _TrainingEpochLoop: "_num_ready_batches_reached",
         call: "_call_callback_hooks _call_lightning_module_hook",
         callbacks.EarlyStopping: "_should_skip_check",
     },
@@ -155,6 +156,7 @@ class Strategy(SingleDeviceStrategy):
         for each in (loop, loop.epoch_loop, loop.epoch_loop.val_loop):
             each.on_iteration_done()
         loop.epoch_loop.batch_progress.is_last_batch = False
+        loop.epoch_loop._num_ready_batches_reached = self._is_last_batch
         self._validation = Validation(trainer, group, self._epoch_steps, self._accumulate)
         self._follow_epochs(started=False)
         self._follow_steps(group.step)
@@ -197,6 +199,7 @@ class Strategy(SingleDeviceStrategy):
         if self._saved and self._unused_at is None:
             self._unused_at = self._trainer.current_epoch
         self._excuse_stoppers(False)
+        vars(self._trainer.fit_loop.epoch_loop).pop("_num_ready_batches_reached", None)
         for each in self.lr_scheduler_configs:
             if isinstance(each.scheduler, Idle):
                 each.scheduler = each.scheduler.target
@@ -282,7 +285,6 @@ class Strategy(SingleDeviceStrategy):
             missing, self._loss = accumulate - len(share), None
             _set(progress.total, group.step * accumulate + missing)
             _set(progress.current, group.replica.epoch_step * accumulate + missing)
-            loop.max_batches = max(loop.max_batches, progress.current.ready + accumulate + 1)
             for self._at, micro in enumerate(share):
                 self._validation.before_batch(missing + self._at, self._at == len(share) - 1)
                 yield micro.batch
@@ -292,6 +294,10 @@ class Strategy(SingleDeviceStrategy):
                 self._commit()
         self._follow_steps(group.step)
         self._trainer.should_stop |= not group.replica.steps_left()
+
+    def _is_last_batch(self) -> bool:
+        """An epoch may outlast its planned length, which must stay, since programs read it."""
+        return bool(self._trainer.is_last_batch)
 
     def _excuse_stoppers(self, excused: bool) -> None:
         """A worker that gets no batch in an epoch does not validate, so has no new metric."""
