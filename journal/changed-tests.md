@@ -74,3 +74,25 @@ So 7d835eee slowed nothing. The earlier rise of 0.1 s is about the round trip in
 
 The test now has twelve seeds, the old four among them. It allows 1.15 s from the death, where the old bound left 0.99 to 1.38 s and 1.20 s on average.
 It also allows only 0.55 s from the first bid and for each later step. The whole gap keeps the promise's bound of 3 s. The change's author wrote this section.
+
+## A second reading, up to 7278b3ea
+
+Another model, which wrote none of these changes, read them. It ran none of them for this.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_holder`, stable holders | A timeout with the replacement held back is an expected failure. | It is weaker, but narrow: the join is checked first, and [the bug](bugs/fresh-replacement-is-held-for-good.md) is open and has its own test. It would also excuse a new cause of holding back, even one that struck every time. |
+| `test_bad_data`, `test_nonfinite` | Their stand-in cores have a count of mismatches. | It holds. No assertion changed. |
+| `test_flips`, `test_idle_steps`, `test_past_seeds`, `test_pull`, `known/test_stories`, `known/test_peer_joiners` (b3f6a59d) | They gained bounds, cases or a named error. | They are stricter. |
+| `test_each_sample_is_trained_on_once` | It skips where it passed in silence. | It is as strict. |
+| `transfer/test_peer_joiners` | Any share passes, where both had to serve and their shares had to sum to 0.4. | It is weaker, though the old bound rested on patched rates. The expected failure that has the bound is not strict, so neither test would fail if the shares fell to almost nothing. |
+| `test_streaming_joins` | Two tests may end in `JoinRefused`. | It holds, since a wrong copy still fails. The mark is wider than the bug: it also covers the join before the flip, and the checkpoint, whose refusal the entry does not record. |
+| The check of gradients (ada15907) | Large states lost their window of 12.5 s. | It is stricter. |
+| The drill `tie` | It accepts a repair, or that both stop. | It follows the manual, but cannot tell where the bit flipped. So it would pass if pairs no longer repaired a flip at rest. |
+| The drill `older_restore` and its judge (3cdbd54a) | The file may go back after a restore by hand. | It holds. The manual says so, only the pull after the marked restore is excused, and each run's furthest step must still stay. |
+| `test_selecting` | Three cases use matched members. | It holds, since unaudited steps are gone. The former case `.a` is kept, and must now wait. |
+| `test_life` | A gradient is sent once, and a standby reports once more. | It holds. Both lists are still exact. |
+| `test_wrong_states`, three mutants | They now remove the self-check or the first hash. | It holds, since those now save the stories. `test_selecting` still covers `out_of_line` and an empty history of peaks, but no story's mutant does. |
+| `another_program_vouches_for_a_joiner` | Its bound went from 30 steps to 3, and back. | It is as strict as at 9819179c. The reason for 30, a turn of scrub ranges, is gone, and no other is given. |
+| "A copy has no vote against a seal" | It also asks `weigh` directly. | It holds, and the story's assertions stay. The mutant now shows only that the rule acts, and not that a run needs it. |
+| `lab/test_flaws`, `lab/test_unjudged` | A large state's wrong gradient is a violation. | They are stricter. |
