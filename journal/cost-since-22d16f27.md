@@ -14,4 +14,14 @@ machine of 32 cores.
 No difference is larger than that between runs. A sync overlaps the steps, so this does not show the crossing that a sum now takes more.
 A series at fabf0d77 met a starved host, and is left out: 22d16f27 joined in 3.3 to 3.5 s there, and the fixed code in 1.8 to 4.0.
 A state that is not streaming's [pays for three hashes a step](bugs/large-states-wrong-gradients-count.md).
-The 6.7B model, a 16-bit model and the join of 300 MB have yet to be timed.
+
+`python -m benchmarks.real --billions 6.7` ran in the same way, on loopback.
+
+| | 22d16f27 | 6bd480bd |
+| --- | --- | --- |
+| `join`, s | 2.92, 2.55, 2.85 | 2.84, 2.47, 2.57 |
+| a step with nobody joining, ms | 439, 441, 431 | 433, 430, 431 |
+| training lost by the worst donor, s | 0.52, 0.42, 0.52 | 0.59, 0.48, 0.49 |
+| from `join`'s return until its work counts, s | 0.81, 0.78, 0.77 | 0.94, 0.70, 1.07 |
+
+A 16-bit model and the join of 300 MB have yet to be timed.

@@ -854,6 +854,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
+| 2 | [A donor's save makes a joiner run Accelerate's stateless hooks](a-save-makes-stateless-hooks-load.md) | Fixed |
 | 2 | [A file of a killed save counted as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Fixed |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
@@ -936,6 +937,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The group applied a gradient that Lightning's `optimizer_step` had rejected](lightning-applies-a-rejected-gradient.md) | Fixed |
 | 2 | [The group's average was not Lightning's for a gated hook, or an epoch that was cut short](lightning-average-differs.md) | Fixed |
 | 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
+| 2 | [The length that Lightning's trainer told a program grew during the run](lightning-length-grows.md) | Fixed |
 | 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
 | 2 | [Under Accelerate, a change of `gradient_accumulation_steps` was ignored](accelerate-accumulation-change-ignored.md) | Fixed |
 | 2 | [Under Accelerate, a longer second stage with a scheduler skips the first epochs of its new data](second-stage-skips-new-data.md) | Fixed |
