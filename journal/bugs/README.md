@@ -216,6 +216,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A swap of a few frozen rows, or of weights on a GPU, can reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Open |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
+| 2 | [In one simulated run, a worker gives up a right copy](right-copy-is-given-up-unchecked.md) | Open |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
 | 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |

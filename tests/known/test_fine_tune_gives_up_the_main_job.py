@@ -7,8 +7,8 @@ import pytest
 
 import swarmfill
 from tests.ops.runs import run as run
-from tests.ops.test_restart import StillWaiting
-from tests.ops.test_restart import alone as alone
+from tests.ops.waiters import StillWaiting
+from tests.ops.waiters import alone as alone
 
 
 @pytest.mark.xfail(reason="fine-tune-gives-up-the-main-job.md", strict=True, raises=StillWaiting)

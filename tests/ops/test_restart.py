@@ -24,6 +24,8 @@ from tests.cli.site import eventually
 from tests.ops.machines import pair as pair
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
+from tests.ops.waiters import StillWaiting
+from tests.ops.waiters import alone as alone
 from tests.ports import free_address
 
 LIVE = status_of(report_of("x"))
@@ -85,25 +87,6 @@ def test_no_checkpoint_is_restored_over_a_handovers_copy(run, tmp_path):
     shutil.copy(run.file, folder / "file")
     notes.begin(folder, notes.Note("file", "ab", 9, "a", (), 1, 1.0, "mean", True))
     assert not swarmfill.should_restore(config, run.file)
-
-
-class StillWaiting(Exception):
-    """Ends a wait after one round, with its reason."""
-
-
-@pytest.fixture
-def alone(run, tmp_path, monkeypatch):
-    """The settings of a closed list of one."""
-
-    async def once(waiter, round=restart.Waiter.round):
-        if (outcome := await round(waiter)) is None and not (waiter._unread or waiter._reading):
-            raise StillWaiting(waiter._reason)
-        return outcome
-
-    monkeypatch.setattr(restart.Waiter, "round", once)
-    monkeypatch.setattr(restart, "_PATIENCE_S", 60)
-    config = run.config("a", address := free_address())
-    return dataclasses.replace(config, listen=address, handover_folder=tmp_path)
 
 
 @pytest.mark.parametrize("fault", ["header", "read", "volume"])
