@@ -393,7 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A notice during a handover's failing save left no rescue file](notice-in-a-failing-handover-save.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
-| 2 | [A notice leaves no rescue file while a handover's volume hangs](notice-in-a-hanging-handover-save.md) | Open |
+| 2 | [A notice left no rescue file while a handover's volume hung](notice-in-a-hanging-handover-save.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A pending handover replaced the state that the operator had gone back to](going-back-is-undone-by-a-handover.md) | Fixed |
@@ -426,7 +426,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Any state took the name of a checkpoint that the writer was not allowed to read](unreadable-file-is-replaced.md) | Fixed |
 | 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
 | 2 | [During a DiLoCo worker's repair, the save began 25 s after SIGTERM](notice-waits-for-a-diloco-repair.md) | Fixed |
-| 2 | [Going back loses to a handover if it takes long against `founder_wait_s`](slow-going-back-loses-to-the-handover.md) | Open |
+| 2 | [Going back lost to a handover if it took long against `founder_wait_s`](slow-going-back-loses-to-the-handover.md) | Fixed |
 | 2 | [Going back to a file with another name did not give up the bad run](kept-file-leaves-the-bad-run-current.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
 | 2 | [NaN replaced a damaged checkpoint](nan-takes-over-from-a-damaged-checkpoint.md) | Fixed |
@@ -475,7 +475,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
-| 3 | [A fine-tune with the main job's settings gives that job up](fine-tune-gives-up-the-main-job.md) | Open |
+| 3 | [A fine-tune with the main job's settings gave that job up](fine-tune-gives-up-the-main-job.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
@@ -535,7 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
 | 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
 | 4 | [`handover` refused if a member had died since its question](death-at-the-prompt-stops-a-handover.md) | Fixed |
-| 4 | [`handover` refuses if a member's machine has died since its question](silence-at-the-prompt-stops-a-handover.md) | Open |
+| 4 | [`handover` refused if a member's machine had died since its question](silence-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
 | 4 | [`revoke` failed although all had confirmed, if a member's advertised address was out of reach](revoke-fails-through-a-tunnel.md) | Fixed |

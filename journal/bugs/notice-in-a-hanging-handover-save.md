@@ -1,6 +1,6 @@
-# A notice leaves no rescue file while a handover's volume hangs
+# A notice left no rescue file while a handover's volume hung
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
@@ -8,6 +8,8 @@ Subject: Operators. Rank 2. Open.
 
 **Cause.** [The earlier fix](notice-in-a-failing-handover-save.md) heeds a notice only after the first try has failed. A `notes.begin` that hangs never fails.
 
-**Left to try.** Heed a notice during the first try too.
+**Fix.** The wait now spans every try. Each piece of the first try counts as progress, so a save that is only slow gets no rival for the disk.
 
-**Test.** `tests/known/test_notice_in_a_hanging_handover_save.py`
+**Cost.** None without a notice.
+
+**Test.** `tests/cli/test_handover.py::test_a_notice_brings_a_rescue_file_while_the_handovers_volume_hangs`

@@ -1,6 +1,6 @@
-# `handover` refuses if a member's machine has died since its question
+# `handover` refused if a member's machine had died since its question
 
-Subject: Operators. Rank 4. Open.
+Subject: Operators. Rank 4. Fixed.
 
 **Found by** an independent test, by a model.
 
@@ -8,6 +8,8 @@ Subject: Operators. Rank 4. Open.
 
 **Cause.** [The earlier fix](death-at-the-prompt-stops-a-handover.md) passes over only an address that refuses connections. A dead machine is silent.
 
-**Left to try.** After an error, survey again and pass over whoever is no longer a member.
+**Fix.** A member whose check fails is asked for its status. If that fails too, it is named and passed over, like one that the survey did not reach. One whose volume hangs still answers, and so still stops the handover.
 
-**Test.** `tests/known/test_silence_at_the_prompt_stops_a_handover.py`
+**Cost.** Up to 20 s at the command, while the run trains on.
+
+**Test.** `tests/cli/test_handover.py::test_a_machine_that_dies_at_the_prompt_does_not_stop_the_handover`

@@ -1,6 +1,6 @@
-# Going back loses to a handover if it takes long against `founder_wait_s`
+# Going back lost to a handover if it took long against `founder_wait_s`
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
@@ -8,6 +8,8 @@ Subject: Operators. Rank 2. Open.
 
 **Cause.** `_announce` stops after `founder_wait_s`, although its machine is still about to found. `Election.settle` cuts `--wait` to half of `founder_wait_s`.
 
-**Left to try.** Announce until the start is over, and count `founder_wait_s` from the end of `--wait`.
+**Fix.** The machine announces itself until its start is over. The founder's `founder_wait_s` counts from the end of `--wait`, and from the last announcement.
 
-**Test.** `tests/known/test_slow_going_back_loses_to_the_handover.py`
+**Cost.** A program that calls `should_found`, and then stays alive without starting a worker, holds the handover's founder up. That one logs whom it waits for.
+
+**Test.** The first two tests of `tests/ops/test_going_back.py`

@@ -1,7 +1,9 @@
 """An operator hands a run of real processes over to a build whose protocols differ."""
 
 import asyncio
+import contextlib
 import dataclasses
+import fcntl
 import importlib
 import json
 import re
@@ -141,6 +143,26 @@ def test_a_member_that_dies_at_the_prompt_does_not_stop_the_handover(run, monkey
     run.logged("b", "HandedOver: .* has saved its copy")
 
 
+def test_a_machine_that_dies_at_the_prompt_does_not_stop_the_handover(run, monkeypatch):
+    async def without_resets(address, *arguments, ask=wire.ask, **options):
+        try:
+            return await ask(address, *arguments, **options)
+        except wire.NobodyListens:
+            raise wire.NoAnswer(f"{address} did not answer.") from None
+
+    def kill(*_, **__):
+        run.kill("c")
+        eventually(lambda: "No worker listens" in run.run("status", "c").output)
+        eventually(lambda: len(run.status("a")["group"]["members"]) == 2)
+        monkeypatch.setattr(wire, "ask", without_resets)
+
+    start_voters(run)
+    monkeypatch.setattr(command.click, "confirm", kill)
+    said = run.run("handover", "a")
+    assert said.exit_code == 0, said.output
+    assert f"were not checked: {run.addresses['c']}" in said.output
+
+
 def test_a_recovery_ends_a_handover_only_if_it_is_told_to(run):
     for name in NAMES:
         (run.folder / name / "drains").touch()
@@ -191,6 +213,24 @@ def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run, monkeyp
         assert swarmfill.checkpoint.read(saved, "check")[0].step
     assert run.jobs["c"].poll() is None
     obstacle.rmdir()
+    run.logged("c", "HandedOver: .* has saved its copy")
+
+
+def test_a_notice_brings_a_rescue_file_while_the_handovers_volume_hangs(run, monkeypatch):
+    def hanging_after_the_checks(*arguments, await_end=command._await_end):
+        lock = hang.enter_context((run.folder / "c/kept/worker-c/lock").open())
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return await_end(*arguments)
+
+    monkeypatch.setattr(command, "_await_end", hanging_after_the_checks)
+    run.program[1] = "import signal; signal.signal(15, lambda *_: 0)" + run.program[1]
+    start(run, *NAMES)
+    run.logged("a", "trains with 3")
+    with contextlib.ExitStack() as hang:
+        last = re.search(r"ended at step (\d+)", run.run("handover", "a", "--yes").output)[1]
+        run.jobs["c"].terminate()
+        saved = run.logged("c", r"for the handover, so its state is saved in (\S+)\. ")[1]
+        assert swarmfill.checkpoint.read(saved, "check")[0].step == int(last)
     run.logged("c", "HandedOver: .* has saved its copy")
 
 

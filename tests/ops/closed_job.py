@@ -123,7 +123,7 @@ class Job:
                         saver,
                         standing,
                         bool,
-                        contextlib.nullcontext,
+                        lambda _: contextlib.nullcontext(bool),
                         False,
                     )
                 if fate == "no copy":

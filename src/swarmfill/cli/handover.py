@@ -22,6 +22,7 @@ from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)
 _LAST_STEP_S = 900.0
+_UNCHECKED = "Not reached, so their folders were not checked"
 
 
 @click.command()
@@ -81,7 +82,7 @@ def handover(
         raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")
     founders = tuple(dict.fromkeys(filter(None, (founder, *fit))))[:MAX_NAMED]
     if unchecked := [each.name for each in trainers if each.name not in reached]:
-        click.echo(f"Not reached, so their folders were not checked: {', '.join(unchecked)}")
+        click.echo(f"{_UNCHECKED}: {', '.join(unchecked)}")
     if not yes:
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
@@ -100,7 +101,13 @@ def _require_room(
     _, errors = asyncio.run(wire.ask_all(asked, credentials, check, wire.Status))
     # One that has died since the survey is no obstacle, just like one that dies in the drain.
     errors = {at: each for at, each in errors.items() if not isinstance(each, wire.NobodyListens)}
-    if refusals := [str(errors[at]) for at in needed if at in errors]:
+    if failed := [at for at in needed if at in errors]:
+        # A dead machine is silent. So is the check on a hung volume, but not that worker's status.
+        _, again = asyncio.run(wire.ask_all(failed, credentials, wire.AskStatus(), wire.Status))
+        if again:
+            click.echo(f"{_UNCHECKED}: {', '.join(again)}")
+        failed = [at for at in failed if at not in again]
+    if refusals := [str(errors[at]) for at in failed]:
         if check.enlists:
             asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(check.run), wire.Status))
         raise SwarmfillError(f"{' '.join(refusals)} Nothing was changed.")

@@ -116,10 +116,11 @@ def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> Decisi
     )
 
 
-def _entered(waiters: Iterable[Empty]) -> list[Origin]:
+def _entered(waiters: Sequence[Empty]) -> list[Origin]:
     """The last run of each, which may not have lived to save. The latest choice comes first."""
-    runs = filter(None, (each.entered for each in waiters))
-    return sorted({*runs}, key=lambda each: (-len(each.descent.given_up), each.run))
+    elsewhere = {each.side_line for each in waiters}
+    runs = {x.entered for x in waiters if x.entered and line_of(x.entered) not in elsewhere}
+    return sorted(runs, key=lambda each: (-len(each.descent.given_up), each.run))
 
 
 def _as_source(state: Saved, entered: Iterable[Origin]) -> Saved:

@@ -61,10 +61,14 @@ class Election:
         self._chosen, self._yields_until = "", -math.inf
 
     async def settle(self, wait_s: float, is_closed: bool = False) -> Outcome:
-        """Raises `NoRunFound` after `wait_s`. In a closed job it returns once the vote is over."""
+        """Raises `NoRunFound` after `wait_s`. In a closed job it returns once the vote is over.
+
+        The time that it leaves to a person's choice does not count.
+        """
         voter, clock = self._voter, asyncio.get_running_loop().time
         began = said_at = clock()
-        said = ""
+        # A job's machines start together, and a late one may bring a person's choice.
+        said, early_until = "", began + voter.note.wait_s * is_closed
         with contextlib.ExitStack() as stack:
             while True:
                 self._open_port(stack)
@@ -74,11 +78,9 @@ class Election:
                 if members:
                     return Outcome(members)
                 obstacle = voter.weigh(looking.states_in(answers)) or self._rival(answers)
-                if clock() < self._yields_until:
+                if (now := clock()) < self._yields_until:
                     obstacle = f"{self._chosen} has been told to found, and is about to"
-                # A job's machines start together, and a late one may bring a person's choice.
-                is_early = is_closed and clock() - began < min(voter.note.wait_s, wait_s / 2)
-                is_due = had_won and not (is_early and self._lacks_some(answers))
+                is_due = had_won and not (now < early_until and self._lacks_some(answers))
                 if is_due and not obstacle and (note := self._use_up()):
                     return Outcome(won_with=note)
                 if voter.has_won(voter.note, time.time()) and not had_won:
@@ -89,7 +91,7 @@ class Election:
                 if obstacle != said or clock() - said_at > _SAY_S:
                     said, said_at = obstacle, clock()
                     log.warning("Still waiting: %s.", reason)
-                if clock() - began >= wait_s:
+                if now >= max(early_until, self._yields_until) + wait_s:
                     raise NoRunFound(reason)
                 with contextlib.suppress(TimeoutError):
                     self._has_votes.clear()

@@ -56,9 +56,8 @@ def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool
 
 async def _announce(config: Config, credentials: Credentials, start: starts.Start) -> None:
     """Nothing listens here during a restore, so a handover's founder would go on without it."""
-    clock, word = asyncio.get_running_loop().time, wire.AskEmpty(founds=True)
-    until = clock() + config.founder_wait_s
-    while not start.is_over and clock() < until:
+    word = wire.AskEmpty(founds=True)
+    while not start.is_over:
         await wire.ask_all(config.neighbors, credentials, word, wire.Message, looking.PATIENCE_S)
         await asyncio.sleep(_LOOK_S)
 

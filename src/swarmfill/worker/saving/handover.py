@@ -39,7 +39,7 @@ def save(
     saver: Saver,
     standing: Standing,
     alive: Callable[[], None],
-    waiting: Callable[[str], contextlib.AbstractContextManager[None]],
+    waiting: Callable[[str], contextlib.AbstractContextManager[Callable[[], None]]],
     calls_found: bool,
 ) -> None:
     """Every worker is about to exit, so this one stays for as long as its copy is not on disk."""
@@ -68,22 +68,22 @@ def save(
         founds=calls_found,
     )
 
-    def try_to_save() -> Path | None:
+    def try_to_save(on_piece: Callable[[], None]) -> Path | None:
         try:
             notes.begin(folder, note)  # First, so that a worker that is killed now still joins.
-            path = cast(Path, saver.save(folder / note.file))
+            path = cast(Path, saver.save(folder / note.file, on_piece=on_piece))
             notes.update(folder, run, functools.partial(replace, file=path.name))
         except (OSError, SwarmfillError) as error:
             log.error(_NOT_SAVED, error)
             return None
         return path
 
-    if not (path := try_to_save()):
-        with waiting(_NOTICED):
-            while not path:
-                time.sleep(_SAVE_AGAIN_S)
-                alive()
-                path = try_to_save()
+    with waiting(_NOTICED) as note_piece:
+        path = try_to_save(note_piece)
+        while not path:
+            time.sleep(_SAVE_AGAIN_S)
+            alive()
+            path = try_to_save(lambda: None)  # A full disk takes the first pieces every time.
     notes.note_saved(folder, is_saved=False)
     for earlier in {*folder.glob("????????-step-*.safetensors")} - {path}:
         with contextlib.suppress(OSError):

@@ -279,12 +279,19 @@ class Rescue:
                 self._retry_at = time.monotonic() + _RETRY_S
 
     @contextlib.contextmanager
-    def waiting(self, reason: str = _NOTICED) -> Iterator[None]:
-        """Spans a wait that no notice can end, in which the program therefore cannot save."""
+    def waiting(self, reason: str = _NOTICED) -> Iterator[Callable[[], None]]:
+        """Spans a wait that no notice can end, in which the program therefore cannot save.
+
+        What it gives is to be called whenever the work that is waited for moves on.
+        """
+
+        def note_progress() -> None:
+            self._waiting_since = self._waiting_since and time.monotonic()
+
         self._notice.listen()
         self._waiting_since, self._wait_reason = time.monotonic(), reason
         try:
-            yield
+            yield note_progress
         finally:
             self._waiting_since = None
 
@@ -394,10 +401,7 @@ class Rescue:
                 log.warning("This worker's rescue file stays: %s.", path)
 
     def _watched_save(self, path: Location, stalled: bool, keeps_up: bool) -> Location:
-        def note_piece() -> None:
-            self._waiting_since = self._waiting_since and time.monotonic()
-
-        with self.waiting(_HELD_UP):
+        with self.waiting(_HELD_UP) as note_piece:
             if isinstance(path, Path) and backup.shares_first_disk(path):
                 self._waiting_since = None  # A rescue file would only make that disk slower.
             return self._saver.save(path, stalled, keeps_up, note_piece)
