@@ -12,6 +12,5 @@ Subject: Training. Rank 2. Open.
 | The rounding error of a worker's last offers is lost when it goes. | [Used samples](streaming-loses-used-samples.md) |
 | A reset zeroes the changed state of a third party's optimizer that had stepped before the adapter was built. | [A fresh optimizer](fresh-optimizer.md) |
 | If two runs train apart, a joiner ignores one that answers only after its pull has begun to write. | [Two runs](joiner-mixes-two-live-runs.md) |
-| A standby that no audit can hear offers a wrong copy for a while, which is the last if every member dies then. | [An unheard standby](unheard-standby-keeps-a-flip.md) |
 
 **Test.** `tests/known/test_remainders.py::test_the_commits_after_the_end_of_the_data_are_no_steps` shows the first. The others have none.

@@ -11,6 +11,6 @@ Subject: States. Rank 2. Fixed.
 **Fix.** After 60 s and ten steps of one dispute, a standby warns and pulls again. A group that takes steps has other copies. The pull counts as a strike, so a standby whose `apply` differs stops after three copies.
 On real processes the case is repaired after 561 steps, and the promotion returns.
 
-**Cost.** It is a whole pull, and it comes a minute later than an audit's repair. No audit has ruled on the old copy, so that is still offered during the minute, and again if the pull fails: if every member dies just then, it is the last copy, and has one witness.
+**Cost.** It is a whole pull, and it comes a minute later than an audit's repair. No audit has ruled on the old copy, so that stays on offer, [marked as suspect](suspect-standby-passes-for-sound.md).
 
 **Test.** `tests/lab/simulator/test_nat.py::test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again`

@@ -22,5 +22,10 @@ def test_a_seed_that_was_once_an_expected_failure_keeps_every_promise(seed):
     play(seed)
 
 
+@pytest.mark.parametrize("seed", [2400006917, 2500004048])
+def test_a_copy_of_a_late_flip_is_not_taken_for_a_right_one(seed):
+    play(seed)
+
+
 def test_a_pull_that_spans_a_recovery_ends_with_the_chosen_state():
     play(2100002463)

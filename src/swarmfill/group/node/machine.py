@@ -175,6 +175,7 @@ class Node:
             case events.RootReport():
                 context.proven, context.lineage = command.proven, command.lineage
                 context.root_report = self._with_new_roots(command)
+                context.disputes = command.disputes
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
                 if not context.member:
@@ -418,7 +419,7 @@ class Node:
                 self.succession.release()
             self._reset(())
             context.run = stranded.run
-        context.stranded_at = stranded.step
+        context.stranded_at, context.disputes = stranded.step, stranded.disputes
 
     def _caught_up_to(self, step: int) -> None:
         context = self.context

@@ -8,7 +8,7 @@ from collections.abc import Collection
 import msgspec
 
 from swarmfill.descent import Descent, Origin
-from swarmfill.group.events import Cause, Stage, Stalled
+from swarmfill.group.events import Cause, RootReport, Stage, Stalled
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.members.change_log import Departure, Reason
@@ -107,6 +107,10 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """The step at which the run was founded or recovered."""
     handover: Stage = Stage.NONE
     descent: Descent = Descent()
+    disputes: bool = False
+    """Its copy differs from a root in the log, or has changed though no program could do that."""
+    seal: tuple[int, bytes] | None = None
+    """A step, and the root that its copy must have at that step, since no program runs on it."""
 
     @property
     def origin(self) -> Origin:
@@ -124,9 +128,10 @@ class GroupStatus(msgspec.Struct, frozen=True):
         undialable = any(each.undialable for each in self.members if each.name == self.name)
         known = self.stall_cause, self.step, held, self.independent, undialable
         seniority = proven_members.index(self.name) if proven_member else math.inf
+        has_changed = bool(held and self.seal and held[0] == self.seal[0] and held != self.seal)
         return Survivor(
             self.name, self.run, self.member, proven_member, *known, seniority, self.lineage
-        )
+        )._replace(is_suspect=self.disputes or has_changed)
 
 
 def credit(node: Node, asker: str) -> Credit:
@@ -179,6 +184,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
     )
     stall = node.heartbeats.stalls.current
     stall = _WAKING if not stall.reason and context.unconfirmed() else stall
+    idle = _idle_report(node)
     return GroupStatus(
         name=context.me.name,
         traffic=traffic,
@@ -207,7 +213,17 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         independent=context.proven and context.lineage.compared and not context.lineage.changed,
         formers=tuple(each.run.hex() for each in view.formers),
         lineage=_descent(context.lineage) if context.root_report else None,
+        disputes=context.disputes or bool(idle and idle.lineage.changed),
+        seal=(idle.step, idle.root) if idle else None,
     )
+
+
+def _idle_report(node: Node) -> RootReport | None:
+    """The last root of a copy that has never trained. One with sealed parts is not served if it
+    has changed."""
+    context, report = node.context, node.context.root_report
+    is_idle = report and report.root and report.lineage.guarded and not context.ranked
+    return report if is_idle and not context.view.roots.parts else None
 
 
 def _lags(node: Node, name: str) -> bool:
@@ -250,4 +266,5 @@ def _without_view(node: Node, traffic: Traffic) -> GroupStatus:
         ),
         stalled=stall.reason,
         stall_cause=stall.cause,
+        disputes=context.disputes,
     )

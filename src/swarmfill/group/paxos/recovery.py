@@ -44,6 +44,8 @@ class Survivor(NamedTuple):
     """How it came by its state. A stranded worker cannot say, and earlier releases did not."""
     held_back: bool = False
     """Its offers are out of line, so a run would not train while it is the only member."""
+    is_suspect: bool = False
+    """Its copy differs from a root that was computed for it, by itself or by the members."""
 
     @property
     def witness(self) -> bool:
@@ -170,6 +172,7 @@ def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, byt
         if len(candidate) > 1 and root != finding.root
     ]
     doubted = bool(finding.stopped) or step in shared or (lone and bool(shared))
+    doubted |= lone and any(each.is_suspect for each in holders)
     if finding.root is not None and not doubted:
         return step, finding.root
     trouble = (
@@ -180,7 +183,8 @@ def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, byt
         candidates, key=lambda held: (-held[0], min(each.seniority for each in candidates[held]))
     )
     listed = "; ".join(
-        f"{', '.join(map(_label, candidates[held]))} at step {held[0]}" for held in order
+        f"{', '.join(_label(each, lone) for each in candidates[held])} at step {held[0]}"
+        for held in order
     )
     advised = None if lone else holders[0].name
     advice = f" An audit would choose {advised}'s." if advised else ""
@@ -198,7 +202,9 @@ def _claim(step: int, each: Survivor, root: bytes) -> Claim:
     return Claim(each.name, root, each.witness, lineage, {}, each.seniority, each.proven_member)
 
 
-def _label(each: Survivor) -> str:
+def _label(each: Survivor, lone: bool) -> str:
+    if each.is_suspect and lone:  # Between two programs, either side differs from the other's log.
+        return f"{each.name} (may be damaged)"
     return each.name if each.witness else f"{each.name} (only a copy)"
 
 

@@ -41,6 +41,8 @@ class Run:
     """Those that an audit result has heard and ruled against."""
     outvoted: set[tuple[int, model.Blocks]] = field(default_factory=set)
     """What they held then, with its step."""
+    seconded: dict[int, model.Blocks] = field(default_factory=dict)
+    """By step, each right state that an audit has logged on the word of two."""
     warned: set[Process] = field(default_factory=set)
     """The silent proven members without which another program has taken a step."""
 
@@ -153,6 +155,8 @@ class Truth:
             model.state_of(audit_result.root),
             f"a wrong state won the audit of step {step}",
         )
+        if audit_result.seconded is not None and self._is_right(run, step, state):
+            run.seconded[step] = state
         faultless = self._is_faultless(run, step, state)
         if not (self._wronged or faultless or run.is_right(step, state)):
             proven_members = (
@@ -246,8 +250,8 @@ class Truth:
     def copied(self, run: Run, worker: Process, step: int, what: str) -> None:
         state = worker.state
         self.concede(what, self.could_copy(run, worker, step, what))
-        if (step, state) in run.outvoted:  # It lost its audit meanwhile, so it is not the run's.
-            worker.corrupt = True
+        if (step, state) in run.outvoted or run.seconded.get(step, state) != state:
+            worker.corrupt = True  # It lost its audit meanwhile, so it is not the run's.
         else:
             self.adopt(run, step, state)
 

@@ -40,7 +40,8 @@ class Auditing:
         if life.check.broken:
             yield from self._withhold()
             return
-        life.custody.offered = Copy(life.run or b"", life.step, life.verified_step is not None)
+        compared, disputes = life.verified_step is not None, life.verification.disputes
+        life.custody.offered = Copy(life.run or b"", life.step, compared, disputes)
         yield effects.Publish(life.step)
 
     def _is_dear(self) -> Flow[bool]:
@@ -105,8 +106,11 @@ class Auditing:
         return events.RootReport(life.step, root, own.proven, own.lineage, own.disputes, parts)
 
     def report_root(self) -> Flow[None]:
-        self._life.last_report = self._root_report
-        yield effects.Tell(self._life.last_report)
+        life = self._life
+        life.last_report = self._root_report
+        if offered := life.custody.offered:
+            life.custody.offered = offered._replace(disputes=life.verification.disputes)
+        yield effects.Tell(life.last_report)
 
     def answer_audit(self) -> Flow[None]:
         """Reports the root of a worker that has no rank, and so no gradient to send it with.
@@ -191,6 +195,23 @@ class Auditing:
             reload = life.count_mismatch(what, inherited=True)
             reload.shared = True
             raise reload
+
+    def require_uncontradicted(self) -> Flow[None]:
+        """Gives up a fresh copy if, by an unread audit result, two have computed another root.
+
+        It is then neither offered, nor allowed to replace the state from before a repair.
+        """
+        life = self._life
+        if not (life.loaded and life.loaded.step == life.step):
+            return
+        for news in [each for each in life.news if isinstance(each, events.AuditResult)]:
+            is_firm = news.seconded is not None and news.seconded <= news.step == life.step
+            if is_firm and (yield from life.check.hash()) != news.root:
+                if life.is_joining:
+                    life.verification.heard(news)
+                reload = self.require_repair(life.step)
+                reload.shared = life.verification.lineage.donor in news.outvoted
+                raise reload
 
     def undo_flip(self, step: int) -> Flow[bool]:
         """Nobody holds the right state of `step`. Returns whether this worker has it back."""

@@ -49,7 +49,10 @@ class Verifying:
     def accept_copy(self) -> Flow[None]:
         life = self._life
         yield from life.check.seal()
-        doubted = life.has_one_witness and not (yield from self._second_proven_member_agrees())
+        doubted = False
+        if life.has_one_witness:
+            doubted = not (yield from self._second_proven_member_agrees())
+            yield from self._auditing.require_uncontradicted()
         life.is_verified, life.verified_step, life.sources = True, life.step, ()
         yield from self._auditing.publish()
         yield effects.Tell(events.Applied(life.step))

@@ -16,6 +16,8 @@ class Copy(NamedTuple):
     step: int
     compared: bool = True
     """False while a copy from before a recovery replays the new run, and has yet to match it."""
+    disputes: bool = False
+    """It differs from a root in the log."""
 
 
 class Custody:
@@ -51,6 +53,6 @@ class Custody:
         if not (kept := self.kept) or not (yield effects.Revert()):
             return None
         self._keeping, self.kept, self.offered = False, None, kept
-        yield effects.Tell(events.Stranded(kept.run, kept.step))
+        yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes))
         yield effects.Publish(kept.step)
         return kept

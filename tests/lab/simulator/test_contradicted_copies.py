@@ -1,0 +1,117 @@
+"""A copy that is known to differ from a computed root does not pass for a sound one."""
+
+import pytest
+
+from swarmfill.group import events
+from swarmfill.group.paxos.recovery import ChoiceNeeded
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.nats import unheard_standby
+from tests.lab.simulator.staging import (
+    flip,
+    flip_in_apply,
+    group,
+    listen,
+    next_step,
+    run_briskly_until,
+    take_steps,
+)
+
+
+def kill_all_but(world, survivor):
+    for each in world.live():
+        if each is not survivor:
+            world.kill(each.name)
+    world.timeline.run(30)
+
+
+def trainer_and_standby(**job):
+    world = group("a", **job)
+    spare = world.join(Host("spare"), standby=True)
+    take_steps(world, 5)
+    return world, spare
+
+
+def assert_is_recovered_only_by_name(world, spare):
+    assert spare.corrupt and spare.sidecar.donor.held
+    question = world.recover([spare])
+    assert isinstance(question, ChoiceNeeded) and "spare (may be damaged)" in str(question)
+    assert world.recover([spare], "spare") is None
+
+
+def test_a_standby_in_dispute_starts_no_run_unasked():
+    world, spare = trainer_and_standby()
+    world.pause("spare", 1.0, trainer_only=True)
+    flip_in_apply(world, "spare")
+    run_briskly_until(world, lambda: spare.life.verification.disputes)
+    kill_all_but(world, spare)
+    assert_is_recovered_only_by_name(world, spare)
+
+
+def test_nor_does_one_that_flipped_at_a_step_whose_check_it_skipped():
+    world, spare = trainer_and_standby(hash_s=0.25)
+    world.pause("spare", 3.0, trainer_only=True)
+    world.timeline.run(2.9)
+    world.kill("w0")
+    run_briskly_until(world, lambda: not spare.life.check.is_sealed)
+    flip(world, "spare")
+    world.timeline.run(30)
+    assert_is_recovered_only_by_name(world, spare)
+
+
+def test_nor_one_that_flipped_after_the_last_member_died():
+    world, spare = trainer_and_standby()
+    kill_all_but(world, spare)
+    flip(world, "spare")
+    assert_is_recovered_only_by_name(world, spare)
+
+
+def test_nor_one_that_was_put_back_when_its_repair_failed():
+    world, spare = trainer_and_standby(transfer_s=1.5)
+    said, tell = listen(world), spare.tell
+    spare.tell = lambda command: isinstance(command, events.RootReport) or tell(command)
+    flip_in_apply(world, "spare")
+    world.run_until(lambda: said("pulls"), "it never gave way", look_s=0.05)
+    world.timeline.run(0.5)
+    kill_all_but(world, spare)
+    assert said("puts back")
+    assert_is_recovered_only_by_name(world, spare)
+
+
+def test_an_unheard_standby_that_two_members_contradict_offers_nothing():
+    world, spare = unheard_standby()
+    flip_in_apply(world, "spare")
+    take_steps(world, 3)
+    assert not (spare.corrupt and spare.sidecar.donor.held)
+
+
+@pytest.mark.parametrize("job", [{}, {"claim": "exact", "part_bytes": (1 << 17,) * 3}])
+def test_a_sound_standby_needs_no_question(job):
+    world, spare = trainer_and_standby(**job)
+    kill_all_but(world, spare)
+    assert world.recover([spare]) is None
+
+
+def copy_of_a_late_flip(**job):
+    """The donor's bit flips after its gradient has gone, while the step waits for a dead member."""
+    world = group([Host("w0"), Host("w1", nat="A"), Host("w2", nat="B", compute_s=1.5)], **job)
+    take_steps(world, 6)
+    next_step(world)
+    world.timeline.run(0.5)
+    for name in ("w1", "w2"):
+        world.kill(name, silent=True)
+    flip(world, "w0")
+    return world, world.join(Host("new"), ("w0",), standby=True), listen(world)
+
+
+def test_a_joiner_never_offers_a_copy_that_the_log_has_contradicted():
+    world, joiner, said = copy_of_a_late_flip()
+    step = world.workers["w0"].step
+    world.run_until(lambda: joiner.verified_at or joiner.lane.dead, "it never ended", look_s=0.001)
+    assert said(f"copied a wrong step {step}") and joiner.life.verification.mismatches == 1
+    assert not joiner.verified_at or joiner.life.pulls > 1
+
+
+def test_nor_does_the_judge_take_it_for_the_runs_state_if_the_audit_came_first():
+    world, joiner, said = copy_of_a_late_flip(transfer_s=1.5)
+    run_briskly_until(world, lambda: said("copied a wrong step"))
+    assert said("record") and joiner.corrupt and world.workers["w0"].corrupt
