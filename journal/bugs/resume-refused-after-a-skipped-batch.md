@@ -11,6 +11,6 @@ skipped first batch.
 
 **Fix.** That holds only in the first step of a run that restored nothing. Any other first argument is taken, and the next must follow it.
 
-**Cost.** After a resume, an argument that counts no steps is refused one step later. An offset has [an entry of its own](schedulers-offset-is-not-seen-after-a-resume.md).
+**Cost.** After a resume, an argument that counts no steps is refused one step later. That, and an offset, [have since been fixed](schedulers-offset-is-not-seen-after-a-resume.md).
 
 **Test.** `tests/torch/integrations/test_alone.py::test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume`

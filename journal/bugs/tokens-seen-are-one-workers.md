@@ -8,7 +8,7 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** `Trainer` sums it over its processes, and each worker is one.
 
-**Fix.** Each commit tells its tokens, and the group adds up those of its contributors. `total_flos` is still the worker's own work.
+**Fix.** Each commit tells its tokens, and the group adds up those of its contributors. `total_flos` [followed](total-flos-is-one-workers.md).
 
 **Cost.** A program that counts tokens sends 12 bytes more in each step.
 

@@ -83,15 +83,12 @@ def test_an_average_over_epochs_is_validated_before_its_update_as_under_lightnin
     assert fit(group(), callback=Averaged).seen == fit(None, callback=Averaged).seen
 
 
-@known("schedulers-offset-is-not-seen-after-a-resume", pytest.fail.Exception)
-def test_an_offset_in_a_schedulers_count_is_refused_after_a_resume(group):
+@known("own-count-in-a-folders-name")
+def test_the_name_for_a_joiners_hooks_has_the_loops_own_count(group):
     def turn(loop, batch):
-        loop.backward(batch)
-        loop.first.step(), loop.second.step()
-        loop.scheduler.step(loop.group.step + 100)
+        loop.usual(batch)
+        if loop.index == 3:
+            loop.accelerator.save_state(f"state_{loop.index}")
 
-    (first := Loop(group())).run(epochs=1)
-    first.accelerator.save_state("saved")
-    (second := Loop(group())).accelerator.load_state("saved")
-    with pytest.raises(ConfigError, match="cannot follow"):
-        second.run(turn)
+    (loop := Loop(group())).run(turn, epochs=1)
+    assert SaveStateHooks(loop.accelerator).state_dict()["naming"][0] == f"state_{loop.index - 1}"

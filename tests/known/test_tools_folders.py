@@ -1,15 +1,14 @@
 """Limits of the tools' checkpoint folders."""
 
-import contextlib
 import os
-import shutil
+import subprocess
 
 import pytest
 
-from swarmfill.torch.integrations import folders, in_place, spares
+from swarmfill.torch.integrations import spares
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
-from tests.torch.integrations.kills import Killed, dead_writer_of, kill
+from tests.torch.integrations.kills import dead_writer_of, kill, save
 from tests.torch.integrations.pairs import hooks
 from tests.torch.integrations.tools import alone as alone
 from tests.torch.integrations.tools import trainer_of
@@ -19,18 +18,6 @@ def known(entry):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
 
 
-def save(target, step, between=lambda: None):
-    def files():
-        (target / "x").write_text(str(step))
-        between()
-        (target / "y").write_text(str(step))
-
-    target.mkdir(exist_ok=True)
-    claiming = folders.claim(spares.home_of(target), folders.Stamp(2, step, "b"), lambda: False)
-    with contextlib.suppress(Killed), claiming as claim:
-        in_place.write(target, claim, files, in_place.Layout("y"))
-
-
 @known("other-programs-read-a-mix")
 def test_another_program_reads_one_step_after_a_kill(tmp_path):
     save(target := tmp_path / "latest", 2)
@@ -38,11 +25,11 @@ def test_another_program_reads_one_step_after_a_kill(tmp_path):
     assert (target / "x").read_text() == "2"
 
 
-@known("hook-clears-a-mount-point")
-def test_a_hook_that_clears_a_mount_point_leaves_the_checkpoint_before(tmp_path, monkeypatch):
+@known("command-clears-a-mount-point")
+def test_a_command_that_clears_a_mount_point_leaves_the_checkpoint_before(tmp_path, monkeypatch):
     monkeypatch.setattr(spares, "_is_mount", lambda _: True)
     save(target := tmp_path / "latest", 2)
-    save(target, 4, lambda: (shutil.rmtree(target), target.mkdir(exist_ok=True), kill()))
+    save(target, 4, lambda: (subprocess.run(["find", target, "-mindepth", "1", "-delete"]), kill()))
     assert spares.is_finished(target, "y")
 
 

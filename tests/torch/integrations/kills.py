@@ -1,6 +1,8 @@
 """Writers of a checkpoint folder that are killed."""
 
-from swarmfill.torch.integrations import spares
+import contextlib
+
+from swarmfill.torch.integrations import folders, in_place, spares
 
 
 class Killed(BaseException):
@@ -9,6 +11,18 @@ class Killed(BaseException):
 
 def kill():
     raise Killed
+
+
+def save(target, step, between=lambda: None):
+    def files():
+        (target / "x").write_text(str(step))
+        between()
+        (target / "y").write_text(str(step))
+
+    target.mkdir(exist_ok=True)
+    claiming = folders.claim(spares.home_of(target), folders.Stamp(2, step, "b"), lambda: False)
+    with contextlib.suppress(Killed), claiming as claim:
+        in_place.write(target, claim, files, in_place.Layout("y"))
 
 
 def dead_writer_of(target):

@@ -96,6 +96,22 @@ def test_a_trainer_counts_the_groups_tokens(together):
     assert together(work) == [sum(len(each["input_ids"]) for each in DATA[:12])] * 2
 
 
+def test_a_trainer_counts_the_groups_operations_also_after_a_resume(together):
+    """One worker repeats a batch in each epoch's second step, which does not count."""
+
+    def run(group, epochs, resume=None):
+        trainer = trainer_of(group, dataset=DATA[:12], num_train_epochs=epochs)
+        trainer.add_callback(Counting())
+        trainer.train(resume)
+        return trainer.state.total_flos
+
+    def work(group, _):
+        return run(group(), 1), run(group(), 2, "out/checkpoint-2")
+
+    found, plain = together(work), run(None, 1)
+    assert plain and found == [(plain, 2 * plain)] * 2
+
+
 class ByHooks:
     def on_save_checkpoint(self, *given):
         del given[-1]["state_dict"][min(given[-1]["state_dict"])]

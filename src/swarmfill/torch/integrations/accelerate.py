@@ -7,7 +7,7 @@ import functools
 import itertools
 import math
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,7 @@ from accelerate.utils import send_to_device
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.stepping import params_of
 from swarmfill.torch.integrations import folders, in_place, lookahead, rotation, spares
-from swarmfill.torch.integrations.accelerate_states import Naming, SaveStateHooks, naming_of
+from swarmfill.torch.integrations.accelerate_states import Naming, SaveStateHooks
 from swarmfill.torch.integrations.group import (
     Group,
     Idle,
@@ -31,6 +31,7 @@ from swarmfill.torch.integrations.group import (
 )
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
+from swarmfill.torch.integrations.scheduler_counts import SchedulerCount
 from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Accelerator", "Group"]
@@ -54,14 +55,14 @@ class Accelerator(accelerate.Accelerator):
         self._in_epoch = False
         self._ahead = Counter[int]()
         """Each scheduler's steps that the loop has left out. With any, no rate may change."""
-        self._places: dict[int, tuple[int, int, Any]] = {}
-        """For each scheduler's next `step`: the group's step and `loads`, and the argument."""
         self._broken_off = self._overran = False
         """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
         self._loss: Any = None
         self._naming: Naming | None = None
-        """Of the last folder that the program gave `save_state`."""
+        """Of the last checkpoint that the program saved or loaded."""
+        self._turn_step = 0
+        """The group's step when the loop was given its present batches."""
         self._lookahead = lookahead.Lookahead()
 
     def epochs(self, count: float | None = None, *, steps: int | None = None) -> Iterator[int]:
@@ -75,7 +76,7 @@ class Accelerator(accelerate.Accelerator):
             )
         group, models, accumulate = self.group, self._models, self.gradient_accumulation_steps
         saved, self._progress.saved = self._progress.saved, None
-        self._accumulate, self._begins_anew = accumulate, group.founds and not saved
+        self._accumulate = accumulate
         hooked = [Kept.of(each) for each in self._custom_objects if not self._replicates(each)]
         if hooks := SaveStateHooks(self):
             hooked.append(Kept.of(hooks)._replace(is_costly=True))
@@ -95,6 +96,9 @@ class Accelerator(accelerate.Accelerator):
             counts_epochs=False,
             iterates=False,  # `prepare` makes a loader of its own.
             hooked=hooked,
+        )
+        self._progress.begin_counts(
+            self._schedulers, group.steps_in(self._loader.target, accumulate)
         )
         try:
             while group.replica.steps_left():
@@ -207,10 +211,12 @@ class Accelerator(accelerate.Accelerator):
             finally:
                 project.automatic_checkpoint_naming = automatic
 
-        if automatic:
-            return self._save_numbered(write)
-        target, self._naming = Path(output_dir), naming_of(output_dir)
         stamp = self.group.stamp if self.group.began else folders.Stamp()
+        if automatic:
+            if numbered := self._save_numbered(write):
+                self._naming = Naming(numbered.name, is_path=False)
+            return numbered
+        target, self._naming = Path(output_dir), Naming.of(output_dir, stamp.step)
 
         def written() -> bool:
             return folders.stamp_of(target).replaces(stamp)
@@ -230,11 +236,14 @@ class Accelerator(accelerate.Accelerator):
             found = list(reversed(self._numbered()))
             finished = (each for each in found if spares.is_finished(each, _SIGN))
             input_dir = next(itertools.chain(finished, found), None)
-        if input_dir is not None:
-            folder = Path(input_dir).expanduser()
-            if (whole := spares.require_whole(folder)) != folder:
-                input_dir = str(whole)
-        return super().load_state(input_dir, *args, **kwargs)
+        if input_dir is None:
+            return super().load_state(input_dir, *args, **kwargs)
+        folder = Path(input_dir).expanduser()
+        whole = spares.named_like(folder, spares.require_whole(folder))
+        result = super().load_state(input_dir if whole == folder else str(whole), *args, **kwargs)
+        if saved := self._progress.saved:
+            self._naming = Naming.of(input_dir, saved.step)
+        return result
 
     def batches(self) -> Iterator[Any]:
         """A look from inside the loop, after a step, must not begin the next epoch."""
@@ -281,6 +290,7 @@ class Accelerator(accelerate.Accelerator):
         while share := group.next_share():
             self._loss, rates = None, _rates_of(self._optimizers)
             self._lookahead.given = given = []
+            self._turn_step = group.step
             for at, micro in enumerate(share):
                 self.sync_gradients, self._turn = at == len(share) - 1, (turn := _Turn(at))
                 placed = self.device_placement
@@ -399,26 +409,15 @@ class Accelerator(accelerate.Accelerator):
         turn.stepped.add(id(optimizer))
 
     def _on_scheduler_step(self, scheduler: Any, place: Any = None, *_: object) -> None:
-        if self._turn and self.sync_gradients and place is not None:
-            self._require_count(id(scheduler), place, self.group.step + (not self._turn.stepped))
+        if self._turn and self.sync_gradients:
+            step = self.group.step + (not self._turn.stepped)
+            self._progress.counts[id(scheduler)].note(place, step, self.group.loads)
         if self._turn:
             self._turn.scheduled[id(scheduler)] += 1
         elif self._ahead[id(scheduler)]:
             self._ahead[id(scheduler)] -= 1
         elif not self._overran:
             raise _unscheduled()
-
-    def _require_count(self, scheduler: int, place: Any, step: int) -> None:
-        """An argument must only count the steps. It may jump where this worker has missed some."""
-        first = step, 0, step if self._begins_anew and step == 1 else place
-        due_step, loads, due = self._places.get(scheduler, first)
-        if (due_step, loads) == (step, self.group.loads) and place not in (step, due):
-            raise ConfigError(
-                f"The group moves a scheduler by one in each step, and cannot follow "
-                f"scheduler.step({place!r}) at step {step}. save_state() still works. Make the "
-                "schedule one of steps, and call step() with no argument."
-            )
-        self._places[scheduler] = step + 1, self.group.loads, place + 1
 
     def _may_clear(self) -> bool:
         """Before a `backward`, it would throw away the step's earlier batches, which count."""
@@ -472,16 +471,33 @@ class _Progress:
     def __init__(self, group: Group) -> None:
         self._group = group
         self.saved: Saved | None = None
+        self.counts = defaultdict[int, SchedulerCount](SchedulerCount)
+        """By each scheduler's `id`."""
+        self._saved_counts: list[Any] = []
+
+    def begin_counts(self, schedulers: list[Any], epoch_steps: int) -> None:
+        """A loop may work out its count from the epoch, or read it from the scheduler."""
+        group, saved, self._saved_counts = self._group, dict(enumerate(self._saved_counts)), []
+        self.counts.clear()
+        start = group.replica.sampler.epoch * epoch_steps
+        by_data = start, start + group.replica.epoch_step, int(group.replica.progress * epoch_steps)
+        for at, each in enumerate(schedulers):
+            count, own = self.counts[id(each)], getattr(each.scheduler, "last_epoch", start)
+            if group.founds:
+                count.found(group.step, saved.get(at), (*by_data, own))
 
     def state_dict(self) -> dict[str, Any]:
         saved = self.saved or (self._group.save() if self._group.began else None)
-        return {"saved": saved and saved.text, "objects": saved and saved.objects}
+        now = (each.save(self._group.loads) for each in self.counts.values())
+        counts = self._saved_counts if self.saved else list(now)
+        return {"saved": saved and saved.text, "objects": saved and saved.objects, "counts": counts}
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         text = state_dict["saved"]
         if self._group.running:
             return
         self.saved = Saved(text, state_dict.get("objects")) if text else None
+        self._saved_counts = state_dict.get("counts", [])
 
 
 def _make(folder: Path) -> bool:

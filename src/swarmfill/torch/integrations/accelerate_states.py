@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
+import re
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -15,14 +17,37 @@ from accelerate import checkpointing
 from swarmfill.errors import ProtocolError
 from swarmfill.torch.integrations import sendable
 
-Naming = tuple[str, bool]
+_USUAL_NAMES = "checkpoint-", "checkpoint_", "step_", ""
+
+Folder = tuple[str, bool]
 """A folder's name, and whether a hook gets it as a `Path` and not as text."""
 
-_USUAL_NAMES = "checkpoint-{}", "checkpoint_{}", "step_{}", "{}"
 
+class Naming(NamedTuple):
+    """How the program has named a checkpoint."""
 
-def naming_of(folder: Any) -> Naming:
-    return Path(folder).resolve().name, isinstance(folder, Path)
+    name: str
+    is_path: bool
+    step_at: tuple[int, int] | None = None
+    """Where the name has the checkpoint's step."""
+
+    @classmethod
+    def of(cls, folder: Any, step: int) -> Naming:
+        """At step 0 every count is 0, so only a usual name shows that it counts steps."""
+        name = Path(folder).resolve().name
+        spans = [
+            each.span()
+            for each in re.finditer("[0-9]+", name)
+            if int(each[0]) == step and (step or name[: each.start()] in _USUAL_NAMES)
+        ]
+        return cls(name, isinstance(folder, Path), max(spans, default=None))
+
+    def at(self, step: int) -> str:
+        """What the program would call the checkpoint of that step."""
+        if not self.step_at:
+            return self.name
+        start, stop = self.step_at
+        return f"{self.name[:start]}{step:0{stop - start}}{self.name[stop:]}"
 
 
 class SaveStateHooks:
@@ -41,9 +66,11 @@ class SaveStateHooks:
 
     def state_dict(self) -> dict[str, Any]:
         """A hook may read the name, and the program may not have given one yet."""
-        known, step, errors = self._accelerator._naming, self._accelerator.group.step, []
-        usual = [(name.format(step), is_path) for is_path in (False, True) for name in _USUAL_NAMES]
-        for naming in [known] if known else usual:
+        known, step, errors = self._accelerator._naming, self._accelerator._turn_step, []
+        names = [known.at(step), known.name] if known else []
+        names += [f"{each}{step}" for each in _USUAL_NAMES]
+        kinds = (True, False) if known and known.is_path else (False, True)
+        for naming in itertools.product(dict.fromkeys(names), kinds):
             try:
                 return self._save(naming)
             except Exception as error:
@@ -67,7 +94,7 @@ class SaveStateHooks:
         except Exception:  # A hook may have nothing to save until it has loaded.
             return False
 
-    def _save(self, naming: Naming) -> dict[str, Any]:
+    def _save(self, naming: Folder) -> dict[str, Any]:
         models, first = list(self._accelerator._models), self._weights()
         places = {id(each[key]): (at, key) for at, each in enumerate(first) for key in each}
         weights = [each.copy() for each in first]
@@ -121,7 +148,7 @@ class SaveStateHooks:
 
 
 @contextlib.contextmanager
-def _temporary(naming: Naming) -> Iterator[tuple[Path, Path | str]]:
+def _temporary(naming: Folder) -> Iterator[tuple[Path, Path | str]]:
     """The folder, and what a hook is given for it."""
     name, is_path = naming
     with tempfile.TemporaryDirectory() as home:

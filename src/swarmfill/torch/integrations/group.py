@@ -25,7 +25,7 @@ from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
 from swarmfill.torch.integrations.lockstep import Lockstep
 from swarmfill.torch.integrations.padding import PaddedWorker, Padding
-from swarmfill.torch.integrations.planned import Plan, PlannedReplica
+from swarmfill.torch.integrations.planned import Plan, PlannedReplica, Work
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
 
@@ -105,7 +105,7 @@ class Group:
         counts_epochs: bool = True,
         hooked: Sequence[Kept] = (),
         iterates: bool = True,
-        tokens: int = 0,
+        work: Work | None = None,
     ) -> None:
         """Founds or joins. The run ends after `steps` or `epochs`, whichever comes first.
 
@@ -114,7 +114,7 @@ class Group:
         `further` options of `Replica` take the place of the program's. A tool that `counts_epochs`
         in its checkpoints goes on with that count on another data set. `hooked` are the
         program's own objects in those checkpoints. A tool that `iterates` the loader itself would
-        run a subclass's `__iter__`. A founder has seen so many `tokens` before.
+        run a subclass's `__iter__`. A founder has done so much `work` before.
         """
         planned = (epochs or math.inf) * self.steps_in(loader, accumulate)
         by_step, pace = steps is not None and steps <= planned, Fraction(epoch_steps)
@@ -167,7 +167,7 @@ class Group:
         given = set(map(id, self._objects().values()))
         own = Hooked(each for each in hooked if id(each.target) not in given)
         if self.founds:
-            self.replica.state.notes["tokens"] = tokens
+            self.replica.state.notes["work"] = tuple(work or ())
             self._found(saved, new_stage, tally, own)
         else:
             stages.wait_out(self.config)

@@ -28,6 +28,7 @@ from swarmfill.checkpoint.writers import heartbeating
 from swarmfill.torch.integrations import folders, old_folders, spares, strays
 from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
 from swarmfill.torch.integrations.manifest import MANIFEST, Manifest, files_in, manifest_of
+from swarmfill.torch.integrations.sheltering import sheltering
 from swarmfill.torch.integrations.spares import MARK, SPARE, WRITER
 
 log = logging.getLogger(__name__)
@@ -52,6 +53,8 @@ class Layout(NamedTuple):
 
 def write(target: Path, claim: Draft, save: Callable[[], object], layout: Layout) -> None:
     """Runs `save`, which writes `target` or leaves it alone. It may run more than once."""
+    if claim.root.parent.resolve() == target.resolve():
+        save = sheltering(target)(save)
     _Writer(target, claim, layout, None).run(save)
 
 

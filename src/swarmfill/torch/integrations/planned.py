@@ -30,8 +30,8 @@ _IDLE, _STOP = b"\2i", b"\2s"
 """How a note begins: its worker had no batch, or ends the run."""
 _TOLD, _HOOKED, _ASKS = b"\2t", b"\2h", b"\2a"
 """What it may tell next: a tally, hooks' small states, and whom it asks for the large ones."""
-_TOKENS = b"\2n"
-"""It may also tell how many tokens its batches had, in the place of the step."""
+_WORK, _FLOS = b"\2n", struct.Struct("<d")
+"""It may also tell its batches' tokens, in the place of the step, and then their operations."""
 _TOLD_HEAD = struct.Struct("<2sQH")
 """Then a step, and the size of what is told."""
 ASK_AGAIN = "nobody had a batch in that step"
@@ -49,6 +49,14 @@ class Telling(NamedTuple):
     epoch: int
     short: bool = False
     """Whether they lack steps all the same, since nobody who had those could be asked."""
+
+
+class Work(NamedTuple):
+    """What a tool counts of its batches."""
+
+    tokens: int = 0
+    flos: float = 0.0
+    """Floating-point operations."""
 
 
 class Plan(NamedTuple):
@@ -94,8 +102,8 @@ class PlannedReplica(Replica):
         self.telling: tuple[int, bytes] | None = None
         """A new `tally` for the next commit, with the step of the one that it builds on."""
         self.telling_hooked: tuple[int, bytes] | None = None
-        self.own_tokens = 0
-        """Those of the next commit's batches, if the tool counts them."""
+        self.own_work = Work()
+        """That of the next commit's batches, if the tool counts it."""
         self.on_telling: Callable[[Telling], object] = id
         self.asking = ""
         """The address of the worker that each commit asks for its hooks' large states."""
@@ -126,9 +134,9 @@ class PlannedReplica(Replica):
         return step, content
 
     @property
-    def tokens(self) -> int:
-        """Those of all the batches that the group has trained on."""
-        return int(self.state.notes.get("tokens", 0))
+    def work(self) -> Work:
+        """That of all the batches that the group has trained on."""
+        return Work(*self.state.notes.get("work", ()))
 
     @property
     def told(self) -> Telling | None:
@@ -303,7 +311,8 @@ class PlannedReplica(Replica):
     def _tellings(self) -> bytes:
         asking = (0, self.asking.encode()) if self.asking else None
         kinds = {_TOLD: self.telling, _HOOKED: self.telling_hooked, _ASKS: asking}
-        kinds[_TOKENS] = (self.own_tokens, b"") if self.own_tokens and not self._sits_out else None
+        if any(self.own_work) and not self._sits_out:
+            kinds[_WORK] = self.own_work.tokens, _FLOS.pack(self.own_work.flos)
         return b"".join(_TOLD_HEAD.pack(k, t[0], len(t[1])) + t[1] for k, t in kinds.items() if t)
 
     def apply(self, update: Update) -> None:
@@ -336,15 +345,16 @@ class PlannedReplica(Replica):
         now = self.counted(update.step)
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
-            while note.startswith((_TOLD, _HOOKED, _ASKS, _TOKENS)):
+            while note.startswith((_TOLD, _HOOKED, _ASKS, _WORK)):
                 kind, step, size = _TOLD_HEAD.unpack_from(note)
                 content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
                 if kind == _ASKS:
                     self._asked.add(content.decode())
                 elif self.had_no_batch:
                     continue
-                elif kind == _TOKENS and rank in update.ranks:
-                    notes["tokens"] = self.tokens + step
+                elif kind == _WORK and rank in update.ranks:
+                    tokens, flos = self.work
+                    notes["work"] = tokens + step, flos + _FLOS.unpack(content)[0]
                 elif kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = now, content
                 elif kind == _HOOKED:

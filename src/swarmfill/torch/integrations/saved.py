@@ -78,6 +78,10 @@ class Saved(NamedTuple):
     def seed(self) -> int:
         return int(self._counts().sampler["seed"])
 
+    @property
+    def step(self) -> int:
+        return self._counts().step
+
     def has_ended(self, epochs: int) -> bool:
         """Whether the samples of so many epochs have been used, and no others."""
         counts = self._counts()

@@ -8,12 +8,14 @@ if it is not, the spare is read.
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import errno
 import glob
 import logging
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 from swarmfill.errors import ConfigError
@@ -58,6 +60,18 @@ def require_whole(folder: Path) -> Path:
             "%s has changed since its last whole save. That is read from %s.", folder, found
         )
     return found
+
+
+def named_like(folder: Path, found: Path) -> Path:
+    """A path to what was `found` for the folder. The program's loading code may read its name."""
+    if found == folder:
+        return folder
+    real, home = Path(os.path.abspath(folder)), Path(tempfile.mkdtemp(prefix="swarmfill-"))
+    atexit.register(shutil.rmtree, home, ignore_errors=True)  # It holds only links.
+    (home / real.name).symlink_to(found.resolve())
+    for each in set(real.parent.glob("*")) - {real}:
+        (home / each.name).symlink_to(each)
+    return home / real.name
 
 
 def is_finished(folder: Path, sign: str) -> bool:

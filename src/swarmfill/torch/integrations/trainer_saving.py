@@ -59,7 +59,7 @@ def whole_for(checkpoint: str) -> str:
             "missing or of another save. Nothing was loaded. Resume from another checkpoint, or "
             f"delete {mark} if they are right."
         )
-    return checkpoint if whole == Path(checkpoint) else str(whole)
+    return checkpoint if whole == Path(checkpoint) else str(spares.named_like(folder, whole))
 
 
 def saved_in(folder: str) -> Saved:

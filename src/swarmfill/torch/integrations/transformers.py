@@ -22,6 +22,7 @@ from swarmfill.torch.integrations.group import (
     require_one_process,
     require_values,
 )
+from swarmfill.torch.integrations.planned import Work
 from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in, whole_for
 from swarmfill.torch.integrations.trainer_states import kept_by
 from swarmfill.torch.integrations.versions import require_names
@@ -44,6 +45,8 @@ _ENDLESS = sys.maxsize
 
 class Trainer(Saving):
     """To use it with a subclass, such as TRL's, derive a class from this one and then that."""
+
+    current_flos: Any
 
     def __init__(self, *args: Any, group: Group, **kwargs: Any) -> None:
         self.group, self._flow = group, _Flow(self)
@@ -104,9 +107,9 @@ class Trainer(Saving):
             saved=self._saved,
             tally=Tally(self._read_tally, self._write_tally),
             hooked=kept_by(self.callback_handler.callbacks),
-            tokens=self.state.num_input_tokens_seen,
+            work=Work(self.state.num_input_tokens_seen, float(self.state.total_flos)),
         )
-        self._initial_num_input_tokens_seen = self.group.replica.tokens
+        self._initial_num_input_tokens_seen = self.group.replica.work.tokens
         self.begin_saving()
         self.optimizer: Any = Idle(self.optimizer, self._commit)
         self.lr_scheduler: Any = Idle(self.lr_scheduler)
@@ -217,7 +220,9 @@ class Trainer(Saving):
     def _commit(self) -> None:
         """A loss that is a mean over tokens counts by its tokens."""
         step, replica = self.group.step, self.group.replica
-        replica.own_tokens = max(int(self.state.num_input_tokens_seen - self._tokens_before), 0)
+        tokens = max(int(self.state.num_input_tokens_seen - self._tokens_before), 0)
+        replica.own_work = Work(tokens, self.current_flos)
+        self.current_flos = 0  # The loop would add them to the group's sum.
         self.group.commit(self._loss, self._items)
         self._flow.repeats = self.group.step == step and self.group.replica.had_no_batch
 
@@ -314,6 +319,6 @@ class _Flow(transformers.TrainerCallback):
         group = self._trainer.group
         self._step = state.global_step = group.step
         state.max_steps = group.step + group.replica.steps_left(group.worker.size)
-        state.epoch = float(group.replica.progress)
+        state.epoch, state.total_flos = float(group.replica.progress), group.replica.work.flos
         if self._trainer.args.include_num_input_tokens_seen != "no":
-            state.num_input_tokens_seen = group.replica.tokens
+            state.num_input_tokens_seen = group.replica.work.tokens
