@@ -7,7 +7,6 @@ Subject: Training. Rank 2. Open.
 | what still happens | entry |
 | --- | --- |
 | Under streaming, `worker.step` counts the commits after the end of the data. | [Idle commits](idle-commits-move-the-schedule.md) |
-| `Trainer`'s `total_flos` is one worker's. | [Tokens](tokens-seen-are-one-workers.md) |
 | A standby's metric `lagging` leaves out members whose trainers hang. | [An idle worker](status-hides-idle-worker.md) |
 | The rounding error of a worker's last offers is lost when it goes. | [Used samples](streaming-loses-used-samples.md) |
 | A reset zeroes the changed state of a third party's optimizer that had stepped before the adapter was built. | [A fresh optimizer](fresh-optimizer.md) |
