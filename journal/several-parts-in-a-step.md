@@ -24,7 +24,7 @@ that is three syncs at the full rate. The 1 Gbps link was about 88% busy during 
 | The expected number is rounded down | At first it was rounded up. A step then waits for its last sync, so every length up to the limit sustains itself: after one stall a simulated run stayed at 5 where 3 would do, and a real one at 6 to 8. |
 | It goes by the quickest of the last three steps | A fault's delay does not recur. The backlog that it leaves is counted apart. |
 | A step has at least three quarters of the last one's syncs, rounded down | A wish acts one step late, so lengths alternated: 8, 2, 8, 4, 8, 5. Shared memory is used again only within a factor of two. Its gain in time was not measured by itself. |
-| At most a third of the overlap, 16 syncs and 512 MB | The first sync of a step waits for the last and then for the sum, which is twice the step's length. Sixteen entries fit a note. |
+| At most a third of the overlap, 14 syncs and 512 MB | The first sync of a step waits for the last and then for the sum, which is twice the step's length. Fourteen entries fit a note. |
 | The default overlap is a third of a round, and was a tenth | The lag is 10 to 25 steps on those links. A quarter allowed eight syncs in a step, which was barely enough: see below. Overlap is only a limit, so fast links keep their lag of one or two. A stalled worker holds a third of the model in float32. |
 | Each offer's weight is folded into its scales | The sum takes one weight from a worker, but a joiner's parts hold different numbers of steps. That rounds a scale by 0.4% at most, and not at all in a step of one sync. Weights for ranges would have changed the tree, the stripes and the native sum. |
 | A step stops at a sync that is put off | The verdict on sizes stays a function of one part, and syncs stay in order. |

@@ -1,14 +1,22 @@
-# A sound worker that replaces all trainers of a converged run can be held back for good
+# A sound worker that replaced all trainers of a converged run was held back for good
 
-Subject: Training. Rank 3. Open.
+Subject: Training. Rank 3. Fixed.
 
 **Found by** a test of the suite that failed once on overloaded cores, traced by a model.
 
-**How it shows.** A tiny model had trained for 150 syncs when both its trainers died beside stable holders. The replacement's fresh AdamW made offers of 10.7 times their last ones.
-It was held back, and training stopped, as the log and `status` said.
+**How it showed.** A tiny model had trained for 150 syncs when both its trainers died beside stable holders. The replacement's fresh AdamW made offers of 10.7 times their last ones.
+It was held back, and training stopped, as the log and `status` said. On the rule alone, so was a last trainer whose optimizer had been reset after a spike.
 
-**Cause.** The dead were still members at its first offer, so their last sizes go on voting against it. That is what [keeps a wild worker held when it is left alone](held-worker-is-released-when-alone.md). This is from reading, and from staging it on the rule alone.
+**Cause.** An old Adam remembers the large gradients of the run's start, and so moves less than a new one. The dead were still members at the first offer, so their last sizes went on voting against it.
+That is what [keeps a wild worker held when it is left alone](held-worker-is-released-when-alone.md), and sizes alone cannot tell the two apart.
 
-**Not tried.** The group could remember how large a fresh optimizer's sound offers have been, and allow a newcomer that.
+**Fix.** Each worker declares its rate, which is the geometric mean of its groups' distinct rates. The state records the sound offers' present rate, and the largest median that the run has had, with the rate of that time.
+When every trainer is held or untested, one with at most three times the run's rate is compared with that median, scaled to the run's present rate. A rate only ever excuses a worker, so it cannot
+[throw out a sound one](low-minority-throws-out-the-sound.md). An optimizer that keeps no more than a momentum gets no excuse: SGD's steps are no larger when it is new, and wild gradients would pass.
 
-**Test.** `tests/known/test_offers.py::test_a_sound_replacement_of_all_trainers_is_not_held_for_good`. `test_stable_holders_keep_the_run_alive_when_every_worker_dies` counts as an expected failure if, and only if, it times out with its replacement held back.
+A replacement with a higher rate still waits for a majority, since [a meant rate looks like a mistyped one](screening-sees-only-sizes.md).
+
+**Cost.** While no trainer is in good standing, a fault passes up to eight times a new optimizer's offer, as it does at a run's start. A note has 9 bytes more for each sync, so a step of the group carries at most 14 syncs, where it carried 16.
+Older checkpoints open, and begin the record at their next sync.
+
+**Tests.** `tests/outer/test_new_optimizers.py` and `tests/torch/schemes/test_replacements.py`.

@@ -1,13 +1,27 @@
 # If most workers have a far too low rate, the sound one is held back
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 **Found by** a model, which put back a test that b68da80e had deleted.
 
-**How it shows.** With rates of 1e-5, 1e-5 and 1e-3, the weights move 5e-6 to 1.2e-5 a step under the three schemes, where they once moved over 1e-4. The log names the third worker as held back.
+**How it shows.** With rates of 1e-5, 1e-5 and 1e-3, the weights move 5e-6 to 1.2e-5 a step under the three schemes, where they once moved over 1e-4. The log names the third worker as held back, and says that the others' rate may be too low.
 
-**Cause.** The majority's offers set the usual size. These offers are exactly those of two sound workers beside one whose rate is 100 times too high, so no rule on sizes can serve both cases.
+**Cause.** The majority's offers set the usual size.
 
-**Tried.** [Comparing the workers' declared rates](screening-sees-only-sizes.md) failed twice. One rate that the run's owner declares has not been tried. [Taking it from one worker](low-rate-survivor-holds-back-the-sound.md) was a bug of its own.
+**Why it must stay.** The same three programs, on the same data, are also two sound workers beside one whose rate is 100 times too high. Nothing that a worker can measure or declare differs between the two runs, and the second
+needs the third worker held. The order of joining does not help, since the founder may have either mistake. Of the two errors the rule makes the smaller: holding back a sound worker slows the run and is logged,
+while counting a wild one [ruins the model](one-wrong-rate-ruins-streaming.md).
+
+**Tried.** [Lowering or refusing a higher rate](../wrong-rates.md) failed twice. A third attempt was built outside the product. It took one rate as the run's, and scaled up the votes of workers that declared a lower one.
+It ran this bug's three tests, and nine in which one worker has 1,000 times the rate.
+
+| the run's rate | low majorities that trained | wild workers held back |
+| --- | --- | --- |
+| The majority's, as today | 0 of 3 | 9 of 9 |
+| The founder's | 0 of 3 | 3 of 9 |
+| The highest | 3 of 3 | 0 of 9 |
+| The right one, given apart from every optimizer | 3 of 3 | 9 of 9 |
+
+The last has no default, and needs the owner to type the rate a second time. A program that passes one variable to both is the second row again. It was not kept.
 
 **Test.** `tests/known/test_low_majority.py`

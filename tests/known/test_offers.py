@@ -25,12 +25,3 @@ def test_without_a_sampler_a_rare_samples_offer_counts_in_full():
 def test_a_wild_worker_is_held_back_although_no_other_has_finished_a_step():
     claims = {"a": Claim(), "b": Claim(), "c": Claim(wild := Offered(100, 10), True, wild)}
     assert judge(Memory.of(1), 0, claims).put_off
-
-
-def test_a_sound_replacement_of_all_trainers_is_not_held_for_good():
-    """See journal/bugs/fresh-replacement-is-held-for-good.md."""
-    memory, claims = Memory((Offered(1, 10),)), {"c": Claim(fresh := Offered(10, 10), True, fresh)}
-    memory = judge(memory, 0, claims, absent="ab").memory
-    for _ in range(100):
-        memory = judge(memory, 0, claims).memory
-    assert not memory.held

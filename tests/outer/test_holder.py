@@ -61,12 +61,7 @@ def test_stable_holders_keep_the_run_alive_when_every_worker_dies(run):
     replacement = run.trainer("w2", "h1")
     assert replacement.worker.step >= reached
     assert replacement.worker.report.bytes_by_source.keys() <= {"h0", "h1", "h2"}
-    try:
-        replacement.train()
-    except AssertionError:
-        if run.status("w2")["report"]["held_back"]:
-            pytest.xfail("journal/bugs/fresh-replacement-is-held-for-good.md")
-        raise
+    replacement.train()
     assert run.status("w2")["group"]["run"] == identity
 
 

@@ -29,6 +29,8 @@ log = logging.getLogger(__name__)
 
 FACTOR = 8
 """An offer may be so many times the median. The journal has what sound and wild ones reach."""
+_LIKE_RATE = 3
+"""A rate up to so many times the run's passes for the run's."""
 
 _Medians = tuple[Callable[[int, float], float], Callable[[int], float], Callable[[int], float]]
 
@@ -63,6 +65,8 @@ class Claim(NamedTuple):
     """What it has sent leaves its moves of the buffers out."""
     clipped_to: float = 0.0
     """The size of what it has sent, if that is less than its offer's."""
+    rate: float = 0.0
+    """Its learning rate, or 0 if its optimizer takes no larger steps when it is new."""
 
 
 class Standing(NamedTuple):
@@ -100,6 +104,29 @@ class Standing(NamedTuple):
         return self.proven or self.streak > 0
 
 
+class Peak(NamedTuple):
+    """What a new optimizer may offer. An old Adam remembers larger gradients, and moves less."""
+
+    median: Offered = Offered()
+    """The largest that the run has had."""
+    rate_then: float = 0.0
+    rate_now: float = 0.0
+
+    def after(self, median: Offered, rates: Sequence[float]) -> Peak:
+        """Takes in a sync's sound offers."""
+        if not (rate := statistics.median_low(rates)):
+            return self
+        return Peak(median, rate, rate) if median > self.median else self._replace(rate_now=rate)
+
+    def excuses(self, claim: Claim) -> bool:
+        return 0 < claim.rate <= _LIKE_RATE * self.rate_now
+
+    @property
+    def today(self) -> Offered:
+        size, steps = self.median
+        return Offered(size * self.rate_now / (self.rate_then or 1), steps)
+
+
 class Memory(NamedTuple):
     """The replicated history that screenings go by: the usual sizes, and each worker's record."""
 
@@ -109,6 +136,7 @@ class Memory(NamedTuple):
     earlier: tuple[Offered, ...] = ()
     """The largest median of each of the last two rounds. With sparse data, all offers of a round
     may hold nothing but rounding errors."""
+    peak: Peak = Peak()
 
     @classmethod
     def of(cls, parts: int, stored: Mapping[str, Any] | None = None) -> Memory:
@@ -117,13 +145,17 @@ class Memory(NamedTuple):
             return cls((Offered(),) * parts)
         standings = {name: Standing(*each) for name, *each in stored["standings"]}
         earlier = tuple(Offered(*each) for each in stored.get("earlier", ()))
-        return cls(tuple(Offered(*each) for each in stored["medians"]), standings, earlier)
+        size, steps, *rates = stored.get("peak", Offered())
+        peak = Peak(Offered(size, steps), *rates)
+        return cls(tuple(Offered(*each) for each in stored["medians"]), standings, earlier, peak)
 
     def plain(self) -> dict[str, Any]:
+        median, *rates = self.peak
         return {
             "medians": [list(each) for each in self.medians],
             "standings": [[name, *each] for name, each in self.standings.items()],
             "earlier": [list(each) for each in self.earlier],
+            **({"peak": [*median, *rates]} if median.size else {}),
         }
 
     def among(self, members: Collection[str]) -> Memory:
@@ -142,11 +174,15 @@ class Memory(NamedTuple):
 
     def scaled(self, factor: float) -> Memory:
         """For a restore under which the same moves have sizes so many times as large."""
-        medians, earlier = (
+        medians, earlier, (peak,) = (
             tuple(Offered(size * factor, steps) for size, steps in each)
-            for each in (self.medians, self.earlier)
+            for each in (self.medians, self.earlier, [self.peak.median])
         )
-        return self._replace(medians=medians, earlier=earlier)
+        return self._replace(medians=medians, earlier=earlier, peak=self.peak._replace(median=peak))
+
+    def renewed(self) -> Memory:
+        """As if the last offers had come from new optimizers."""
+        return self._replace(medians=tuple(max(each, self.peak.today) for each in self.medians))
 
     def with_new_parts(self, sources: Sequence[Sequence[int]]) -> Memory:
         """`sources` lists, for each new part, the old ones that it overlaps."""
@@ -245,13 +281,18 @@ def judge(
     crowd = max([len(voters), *(s.crowd for s in memory.standings.values() if s.in_doubt)])
     for_others, for_doubted = _yardsticks(memory, part, voters, crowd)
     parts, standings = len(memory.medians), dict(memory.standings)
+    for_renewed = for_doubted
+    if all(standings.get(name, Standing()).in_doubt for name in voters):
+        # Each has just joined or been reset, and no old optimizer is left to train in its place.
+        _, for_renewed = _yardsticks(memory.renewed(), part, voters, crowd)
     has_trusted = any(map(memory.trusts, standings))
     has_tested = any(each.tested and not each.faulty for each in standings.values())
-    held, named, vouched, cleared, sound = {}, {}, set(), [], []
+    held, named, vouched, cleared, sound = {}, {}, set(), [], dict[str, Offered]()
     clipped, spoilers, deferred = set(), set[str](), set[str]()
     for name, (size, steps) in offers.items():
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
-        usual, strict, largest = for_doubted if before.in_doubt else for_others
+        if_doubted = for_renewed if memory.peak.excuses(claim) else for_doubted
+        usual, strict, largest = if_doubted if before.in_doubt else for_others
         before = before._replace(crowd=crowd if before.in_doubt else len(voters), deferred=False)
         before = before._replace(accompanied=before.accompanied or len(voters) > 1)
         trusted = memory.trusts(name)
@@ -298,7 +339,7 @@ def judge(
             standings[name] = Standing(
                 streak, False, proven, claim.life, accompanied=before.accompanied
             )
-            sound += [Offered(size, steps)] * in_line
+            sound |= {name: offers[name]} if in_line else {}
         else:
             standings[name] = before._replace(held=before.held and not size)
         if before.held and not standings[name].held:
@@ -315,10 +356,12 @@ def judge(
         changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
         return Screening(after, True, held, (), named, tuple(cleared), clipped, False, deferred)
-    medians = list(memory.medians)
-    medians[part] = statistics.median_low(sound) if sound else medians[part]
+    medians, peak = list(memory.medians), memory.peak
+    if sound:
+        medians[part] = statistics.median_low(sound.values())
+        peak = peak.after(medians[part], [claims[name].rate for name in sound])
     earlier = (*memory.earlier[-1:], max(medians)) if part == parts - 1 else memory.earlier
-    after = Memory(tuple(medians), standings, earlier)
+    after = Memory(tuple(medians), standings, earlier, peak)
     void = bool(clipped) and all(name in clipped for name in offers)
     return Screening(after, False, held, vouched, named, tuple(cleared), clipped, void)
 
@@ -341,7 +384,8 @@ def announce(screening: Screening, when: str) -> None:
         log.warning(
             "%s held back %s, for an offer of at least %.3g times the usual size. Such a worker "
             "starts again from the group's weights, and counts in full once its offers are in "
-            "line. If it stays out, check its learning rate, its data and its hardware.",
+            "line. If it stays out, check its data, its hardware and its learning rate. The "
+            "others' rate may also be too low.",
             *(when, ", ".join(sorted(screening.named)), min(screening.named.values())),
         )
     if screening.cleared:
@@ -447,6 +491,8 @@ class History:
 
     def __init__(self, life: int = 0) -> None:
         self.life = life
+        self.rate = 0.0
+        """See `Claim`."""
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
         self._clipped: set[int] = set()
@@ -459,7 +505,7 @@ class History:
             self._latest[part] = offer
         largest = max(self._latest.values(), default=Offered())
         vouched = max(FACTOR * mark, self._vouched.get(part, 0.0))
-        return Claim(offer, False, largest, vouched, life=self.life)
+        return Claim(offer, False, largest, vouched, life=self.life, rate=self.rate)
 
     def counted(self, part: int, size: float, vouched: bool) -> None:
         """Notes an offer that counted.

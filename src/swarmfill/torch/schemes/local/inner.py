@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import logging
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
@@ -86,6 +87,7 @@ class Inner:
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
         self._norm, self._had_gradient = 0.0, False
+        self._rates: set[float] = set()
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
@@ -135,6 +137,12 @@ class Inner:
     def gradient_norm(self) -> float:
         """Of the last step, before any clipping."""
         return self._norm
+
+    def adaptive_rate(self) -> float:
+        """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum."""
+        rates = [rate for rate in self._rates if 0 < rate < math.inf]
+        adapts = rates and any(each.adapts for each in self._own)
+        return statistics.geometric_mean(rates) if adapts else 0.0
 
     def had_gradient(self) -> bool:
         """Whether the last step's was not all zeros."""
@@ -261,6 +269,8 @@ class Inner:
                     self._mark_weights()
 
     def _step_optimizers(self) -> None:
+        # After the step, reading a rate that is a tensor would wait for the device.
+        self._rates = {rate for each in self._own for rate in each.rates}
         self._stepping = self._stepped = True
         try:
             for each in self._own:

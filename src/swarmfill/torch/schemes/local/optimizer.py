@@ -23,6 +23,8 @@ from swarmfill.torch.schemes.local.undoing import UndoWatch
 from swarmfill.torch.state.finite import all_finite
 from swarmfill.torch.state.sharding import local
 
+_KEPT_BY_SGD = frozenset({"momentum_buffer", "step"})
+
 
 class _First:
     """A tensor that an optimizer had from the start, with its first values, often all alike.
@@ -67,6 +69,18 @@ class InnerOptimizer:
         self.undoing = UndoWatch(optimizer)
         self._counters: dict[tuple[int, str], Any] = {}
         """By group and key, the first value of each number that a step has changed, or None."""
+
+    @property
+    def rates(self) -> list[float]:
+        """An optimizer that works out its own, as Adafactor can, has None, which counts as 1."""
+        rates: list[Any] = [group.get("lr") for group in self.optimizer.param_groups]
+        return [float(each) if hasattr(each, "__float__") else 1.0 for each in rates]
+
+    @property
+    def adapts(self) -> bool:
+        """Whether it keeps more than SGD does, and so may take larger steps when it is new."""
+        states = self._layers[-1].optimizer.state.values()
+        return any(isinstance(each, dict) and each.keys() - _KEPT_BY_SGD for each in states)
 
     def step(self) -> None:
         groups = [] if self._is_ours else self.optimizer.param_groups

@@ -29,7 +29,7 @@ class _SpreadInner:
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
-        self.checksums = inner.checksums
+        self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
         team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))

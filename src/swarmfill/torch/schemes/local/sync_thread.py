@@ -98,6 +98,9 @@ class SyncThread(ABC):
             self._changed.notify_all()
         self._thread.join()
 
+    def tell_rate(self, rate: float) -> None:
+        self._history.rate = rate
+
     def require_running(self) -> None:
         """Raises whatever has ended the thread."""
         self._owner.require()

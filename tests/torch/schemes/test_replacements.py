@@ -1,0 +1,53 @@
+"""The only trainer of a converged run is replaced, and is still a member at the first offer."""
+
+import itertools
+import threading
+
+import pytest
+import torch
+
+import swarmfill
+from tests.torch.schemes.dilocos import MAKERS, each_scheme
+from tests.torch.support import together
+
+CASES = {
+    "sound": (torch.optim.Adam, 1, 1),
+    "a wrong rate": (torch.optim.Adam, 100, 1),
+    "wild gradients": (torch.optim.SGD, 1, 1000),
+}
+
+
+@each_scheme
+@pytest.mark.parametrize("dealt", [False, True], ids=["no sampler", "a sampler"])
+@pytest.mark.parametrize("case", CASES)
+def test_only_a_sound_replacement_trains_on(configs, caplog, scheme, dealt, case):
+    kind, rate, factor = CASES[case]
+    models = [torch.nn.Linear(256, 1, bias=False) for _ in "ab"]
+    steps = {"inner_steps": 4} if scheme == "diloco" else {}
+    options = {"betas": (0.0, 1 - 1e-9)} if kind is torch.optim.Adam else {}
+    replicas = [
+        MAKERS[scheme](
+            model,
+            kind(model.parameters(), 1e-3 * times, **options),
+            sampler=swarmfill.Sampler(10**6, shuffle=False, **steps) if dealt else None,
+        )
+        for model, times in zip(models, (1, rate), strict=True)
+    ]
+    converged = threading.Event()
+
+    def loop(index, worker):
+        alone = counted = 0
+        for count, _ in enumerate(worker.batches(range(10**6)) if dealt else itertools.count()):
+            size = factor * converged.is_set() if index else 1e4 if count < 4 else 1
+            models[index].weight.grad = torch.full((1, 256), float(size))
+            commit = worker.commit()
+            if not index and count == 40:
+                converged.set()
+            alone += index and worker.size == 1
+            counted += alone and commit.used and commit.contributors == ("w1",)
+            if alone == 40 or (not index and "held back w1" in caplog.text):
+                break
+        return counted
+
+    counted = together(configs, replicas, loop)[1]
+    assert counted >= 5 if case == "sound" else not counted
