@@ -239,3 +239,54 @@ def test_a_draft_that_was_doubted_or_passed_over_does_not_take_the_name(
     with pytest.raises(swarmfill.SwarmfillError, match="Input/output"):
         pull_into(file, 3, run=run)
     assert swarmfill.restore({"w": np.zeros(1 << 17)}, file) == 1
+
+
+def test_saves_that_cannot_rename_leave_one_draft_and_the_history(tmp_path, monkeypatch):
+    for step in range(7):
+        save(file := tmp_path / "file", "x", step, state=noise(1))
+    limit(monkeypatch, tmp_path, 10)
+    monkeypatch.setattr(files, "publish", fail(errno.EIO))
+    monkeypatch.setattr(files, "exchange", fail(errno.EIO))
+    state = noise(1)
+    for step in 7, 7, 7, 8, 8, 9:
+        with pytest.raises(swarmfill.SwarmfillError, match="Input/output"):
+            save(file, "x", step, state=state)
+    assert steps_in(tmp_path) == [*range(7), 9]
+
+
+def test_room_that_another_writer_has_used_was_not_made_in_vain(tmp_path, monkeypatch):
+    def for_another_writer(*arguments, give_up=history._give_up):
+        freed = give_up(*arguments)
+        monkeypatch.setattr(history, "_give_up", give_up)
+        save(file, "x", 4, state=noise(1))
+        return freed
+
+    for step in range(4):
+        save(file := tmp_path / "file", "x", step, state=noise(1))
+    limit(monkeypatch, tmp_path, 4.5)
+    monkeypatch.setattr(history, "_give_up", for_another_writer)
+    for step in 5, 6:
+        assert save(file, "x", step, state=noise(1)).path == file
+
+
+def save_seeded(file, step, mean, writer="a"):
+    capture = Tree({"w": np.full(1 << 20, step, np.uint8)}, {"mean": mean}).capture()
+    contents = Contents(capture.describe(), step, run_id("x"), root_of(capture), (writer,))
+    with contextlib.closing(Draft(file, resume=False, own=True)) as draft:
+        return draft.place(draft.write(contents, capture)).path
+
+
+def test_a_full_disk_takes_new_seeded_state_of_a_step_that_is_saved(tmp_path, monkeypatch):
+    limit(monkeypatch, tmp_path, 3.5)
+    for step, mean in (1, 0), (2, 0), (3, 0), (3, 7):
+        save_seeded(file := tmp_path / "file", step, mean)
+    swarmfill.restore({"w": np.zeros(1 << 20, np.uint8)}, file, seeded=(seeded := {"mean": -1}))
+    assert seeded == {"mean": 7}
+
+
+def test_with_no_room_at_all_another_workers_file_of_that_step_serves(tmp_path, monkeypatch):
+    limit(monkeypatch, tmp_path, 1.5)
+    save_seeded(file := tmp_path / "file", 1, 0)
+    assert save_seeded(file, 1, 7, "b") == file
+    with pytest.raises(swarmfill.SwarmfillError, match="No space"):
+        save_seeded(file, 1, 7)

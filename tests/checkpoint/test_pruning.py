@@ -11,6 +11,7 @@ import swarmfill
 from swarmfill.checkpoint import history
 from swarmfill.checkpoint.bucket import catalog, draft, origin, pruning
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
+from swarmfill.checkpoint.bucket.draft import BucketDraft
 from swarmfill.checkpoint.locations import Url
 from swarmfill.net import forks
 from tests.checkpoint.buckets import bucket as bucket
@@ -55,13 +56,20 @@ def test_data_that_is_moved_a_day_ahead_of_its_manifest_stays(bucket, a_day_late
     assert identity in caplog.text
 
 
-@pytest.fixture
-def moved(bucket):
-    """Step 2 was saved between the copying of the data and that of the manifests."""
+@pytest.fixture(params=["__init__", "write"])
+def moved(bucket, request, monkeypatch):
+    """The data was copied before step 2's save, or during it, and the manifests afterwards."""
+
+    def after_the_copy(*arguments):
+        for key in itertools.chain(*bucket.data().values()):
+            copy(bucket, key, f"new/{key}")
+        return call(*arguments)
+
     bucket.save("x", 1)
-    for key in itertools.chain(*bucket.data().values()):
-        copy(bucket, key, f"new/{key}")
-    bucket.save("x", 2)
+    call = getattr(BucketDraft, request.param)
+    with monkeypatch.context() as patch:
+        patch.setattr(BucketDraft, request.param, after_the_copy)
+        bucket.save("x", 2)
     for key in bucket.manifests():
         copy(bucket, key, f"new/{key}")
     return f"{bucket.url}/new"

@@ -11,6 +11,7 @@ import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -26,6 +27,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.ops import notes, wire
 from swarmfill.ops.notes import Note
 from swarmfill.ops.voting import Voter
+from swarmfill.worker.saving import handover
 from swarmfill.worker.saving.resuming import Ways, enter
 from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, start, start_voters
 from tests.cli.handovers import run as run
@@ -232,6 +234,12 @@ def test_a_notice_brings_a_rescue_file_while_the_handovers_volume_hangs(run, mon
         saved = run.logged("c", r"for the handover, so its state is saved in (\S+)\. ")[1]
         assert swarmfill.checkpoint.read(saved, "check")[0].step == int(last)
     run.logged("c", "HandedOver: .* has saved its copy")
+
+
+def test_a_worker_with_no_folder_does_not_claim_to_have_saved(tmp_path):
+    standing = Mock(handover=Handover(("a",), 0, 0), step=5)
+    with pytest.raises(swarmfill.HandedOver, match="step 5, and this worker did not save"):
+        handover.save(swarmfill.Config(credentials=tmp_path), "h", None, standing, bool, id, False)
 
 
 @pytest.mark.parametrize("kind", ["unrelated", "earlier"])

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -162,7 +163,29 @@ def test_a_program_that_never_closes_its_worker_keeps_its_state_too(tmp_path, co
     assert [*map(step_in, rescue_files(tmp_path))] == [1]
 
 
-def test_a_crash_after_each_restart_keeps_the_first_the_furthest_and_the_latest(machine):
+@pytest.fixture
+def crowded(monkeypatch):
+    """The disk has room for each rescue file, and then for no more."""
+    usage = shutil.disk_usage
+
+    def after_the_file(folder):
+        is_written = Path(folder, rescue.FILE_NAME).exists()
+        return usage(folder)._replace(free=0) if is_written else usage(folder)
+
+    monkeypatch.setattr(shutil, "disk_usage", after_the_file)
+
+
+@pytest.mark.parametrize("is_fine_tune", [False, True])
+def test_each_trial_of_a_sweep_keeps_its_result_while_there_is_room(machine, is_fine_tune):
+    with machine.worker(until=0) as worker:
+        base = is_fine_tune and worker.save(machine.folder / "base")
+    for machine.change in 1, 2, 3, 4:
+        with pytest.raises(IndexError), machine.worker(restored=base):
+            raise IndexError
+    assert len(rescue_files(machine.folder)) == 4
+
+
+def test_a_crash_after_each_restart_keeps_the_first_the_furthest_and_the_latest(machine, crowded):
     with machine.worker(until=1) as worker:
         saved = worker.save(machine.folder / "checkpoint")
     for step in 2, 9, 4, 4, 5:
@@ -293,7 +316,7 @@ def test_a_last_save_with_no_rescue_file_may_delete_once_after_a_deletion_in_vai
     assert len(steps_in(file.parent)) == 4 + frees_room
 
 
-def test_a_crash_in_an_earlier_step_does_not_replace_a_later_half_step(machine):
+def test_a_crash_in_an_earlier_step_does_not_replace_a_later_half_step(machine, crowded):
     for step in 2, 9, 4, 4:
         machine.change = 1
         with pytest.raises(TypeError), machine.worker(until=step) as worker:
@@ -302,6 +325,22 @@ def test_a_crash_in_an_earlier_step_does_not_replace_a_later_half_step(machine):
     left = enumerate(rescue_files(machine.folder))
     mended = [mend([path], machine.folder / f"mended{n}", keep_damage=True) for n, path in left]
     assert sorted(map(step_in, mended)) == [2, 4, 9]
+
+
+@pytest.mark.parametrize("end", [SystemExit("no schedule"), SystemExit(0), KeyboardInterrupt()])
+def test_an_exit_in_the_middle_of_a_step_leaves_a_rescue_file(machine, end):
+    def apply(update):
+        if update.step == 3:
+            raise end
+        state["weights"] += 1
+
+    state = new_state()
+    config = swarmfill.Config(credentials=machine.keys["a"], listen=machine.address)
+    with pytest.raises(type(end)), swarmfill.found(state, apply, config) as worker:
+        while True:
+            worker.commit([1.0])
+    (left,) = rescue_files(machine.folder)
+    assert step_in(mend([left], machine.folder / "mended", keep_damage=True)) == 2
 
 
 def test_a_rescue_files_name_and_that_of_its_folder_are_synced(machine, monkeypatch):

@@ -159,6 +159,8 @@ class Draft:
             os.fsync(self._file.fileno())
         self._worthless = False
         history.note_saved(self._target)
+        if self._own:
+            writers.drop_failed_tries(self._path, self._target)
         try:
             writers.tidy(self._target)
             if _leaves_its_disk(self._target):  # To replace it would take the files off a volume.
@@ -289,6 +291,7 @@ class Draft:
             if self._saving and (held := retention.holder(target, self._saving)):
                 raise _Saved(held)
             writers.tidy(target, short_of_room=True, run=self._run)
+            before = _latest_files(target)
             try:
                 if not fits():
                     if not any(found := retention.expendable(target, self.rivalry.answering)):
@@ -297,8 +300,13 @@ class Draft:
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, target, size, take)
             except OSError as error:
-                if error.errno in history.FULL and others.are_busy(self._path):
+                if error.errno not in history.FULL:
+                    raise
+                if others.are_busy(self._path) or _latest_files(target) - before:
+                    history.note_saved(target)  # So what was deleted had made room.
                     return False
+                if self._saving and (held := retention.holder(target, self._saving, True)):
+                    raise _Saved(held) from None
                 raise
             return True
 
@@ -361,6 +369,15 @@ def _can_add(target: Path, size: int) -> bool:
     except OSError as error:
         return error.errno not in history.FULL or any(retention.expendable(target))
     return True
+
+
+def _latest_files(target: Path) -> set[tuple[int, int]]:
+    paths, found = (target, *(path for path, _ in named(target))), set()
+    for path in paths:
+        with contextlib.suppress(OSError):
+            status = path.stat()
+            found.add((status.st_ino, status.st_mtime_ns))
+    return found
 
 
 def _size_of(description: Description, room: int) -> int:

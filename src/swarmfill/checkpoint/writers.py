@@ -16,6 +16,7 @@ from typing import IO, Any
 from swarmfill import shortage
 from swarmfill.checkpoint import bids, history, retention
 from swarmfill.checkpoint.copies import Copy
+from swarmfill.checkpoint.ranking import supersedes
 from swarmfill.net.machine import machine_id
 
 log = logging.getLogger(__name__)
@@ -196,6 +197,17 @@ def tidy(target: Path, short_of_room: bool = False, run: bytes = b"") -> None:
                     if is_worthy or retention.is_heir(path, target, run):
                         give_name(path, target)
                     else:
+                        path.unlink()
+
+
+def drop_failed_tries(draft: Path, target: Path) -> None:
+    """Deletes its writer's drafts that this one supersedes, lest failing renames fill the disk."""
+    for path in (each for each in _drafts(target) if each != draft and not _is_shared(each)):
+        with contextlib.suppress(OSError):
+            old, new = Copy.at(path), Copy.at(draft)
+            if old and new and old.contents.witnesses == new.contents.witnesses:
+                with _lock(path, os.O_RDONLY, if_possible=True):
+                    if supersedes(new, old):
                         path.unlink()
 
 

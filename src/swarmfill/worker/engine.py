@@ -143,7 +143,7 @@ class Engine:
         exact = self._versioning.exact
         self._sealing = Sealing(state, self._versioning, self._pulls) if exact else None
         self._pulls_at_join = self._wire_bytes = 0
-        self._torn = self._was_proven = self._has_failed_step = False
+        self._torn = self._was_proven = self._has_failed_step = self._has_left_step = False
         self._driving = threading.RLock()
         self._backup, self._cadence = Backup(), Cadence()
         self.means, self.meter = Means(), TrainingMeter()
@@ -349,8 +349,8 @@ class Engine:
                     self.rescue.keep_last_copy(self.sidecar.leave)
                     if self._saver.is_unsaved and self.sidecar.leave_ahead(life.step):
                         self.rescue.keep_for_heirs()
-                elif self._has_failed_step:
-                    self.rescue.keep_torn(self.sidecar.leave, life.step, self._state)
+                elif (by_exit := self._has_left_step) or self._has_failed_step:
+                    self.rescue.keep_torn(self.sidecar.leave, life.step, self._state, by_exit)
         _open.discard(self)
 
     def bid_farewell(self, batch_seed: int | None = None) -> None:
@@ -767,6 +767,9 @@ class Engine:
                 if partial and not (isinstance(error, SwarmfillError) or is_shortage(error)):
                     raise _Inseparable(error) from error
                 self._has_failed_step = not (torn or self._repairing)
+                raise
+            except BaseException:
+                self._has_left_step = not (torn or self._repairing)
                 raise
             self._torn = torn
         self._versioning.applied(stepped.step, touched)

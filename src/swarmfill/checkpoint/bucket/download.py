@@ -21,7 +21,7 @@ from swarmfill import headroom
 from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket import origin
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current, data_of
-from swarmfill.checkpoint.bucket.client import Bucket
+from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
 from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
 from swarmfill.checkpoint.locations import Url
@@ -102,12 +102,15 @@ class Download:
     def _moved_whole(self, catalog: Catalog) -> list[Remote]:
         """The checkpoints, but for any that were saved elsewhere after `data/` had been moved here.
 
-        Such a one has no object at all, and its manifest came after the others' copied data. Data
-        that is missing in any other way may be lost or on its way, and a person has to say which.
+        Such a one has no object at all, or still the empty one of a draft, and its manifest came
+        after all the copied data. Data that is missing in any other way may be lost or on its way,
+        and a person has to say which.
         """
         found, bare = catalog.checkpoints, list[Remote]()
+        begun: dict[str, ListedObject] = {}
         while (best := current(found)) and not best.whole:
-            if data_of(self._bucket, best.manifest.id):
+            begun |= (objects := data_of(self._bucket, best.manifest.id))
+            if objects and part_key(best.manifest.id, 0) not in objects:
                 return catalog.checkpoints
             found.remove(best)
             bare.append(best)
@@ -115,7 +118,7 @@ class Download:
             return catalog.checkpoints
         objects = data_of(self._bucket, best.manifest.id)
         came_at_s = min(catalog.listed[each.key].written_at_s for each in bare)
-        is_later = any(each.written_at_s > came_at_s for each in objects.values())
+        is_later = any(each.written_at_s > came_at_s for each in (objects | begun).values())
         if is_later or not origin.is_elsewhere(self._bucket, best.manifest.id, objects):
             return catalog.checkpoints
         steps = best.contents.step, bare[0].contents.step

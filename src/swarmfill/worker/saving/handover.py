@@ -17,9 +17,10 @@ from typing import cast
 from msgspec.structs import replace
 
 from swarmfill.config import Config
-from swarmfill.errors import SwarmfillError
+from swarmfill.errors import HandedOver, SwarmfillError
 from swarmfill.group.events import Standing
 from swarmfill.ops import notes
+from swarmfill.worker.life.state import HANDED_OVER
 from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
 
@@ -46,9 +47,11 @@ def save(
     handover, folder = standing.handover, notes.folder_of(config, name)
     assert handover
     if folder is None:
-        if name in handover.founders:
-            rescue.write(saver, "This worker is to found the next run, but has no handover_folder")
-        return
+        reason = "This worker is to found the next run, but has no handover_folder"
+        if name in handover.founders and rescue.write(saver, reason):
+            return
+        copy = "did not save, since it has no handover_folder"
+        raise HandedOver(HANDED_OVER.format(step=standing.step, copy=copy))
     terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
     run = standing.run.hex()
     electors = [each for each in handover.electors if handover.size % 2 or each != terms[0]]

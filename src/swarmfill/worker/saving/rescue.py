@@ -141,7 +141,8 @@ def _thin_out(latest: Path, series: bytes) -> None:
 def _delete_needless(latest: Path, prefix: str) -> None:
     """Deletes a series' files that the latest makes needless, but never the first.
 
-    The first shows the dispute as it began, and may hold a state that has since lost.
+    The first shows the dispute as it began, and may hold a state that has since lost. Another run's
+    file may be no earlier start's, but another trial's only result, so it goes only for room.
     """
     earlier = [
         file
@@ -152,17 +153,27 @@ def _delete_needless(latest: Path, prefix: str) -> None:
     new, copies = Copy.at(latest / FILE_NAME), {file: Copy.at(file) for file in earlier}
     furthest = max(filter(None, copies.values()), key=lambda c: c.contents.step, default=None)
     for file in earlier[1:]:
-        is_reached = _step_in(file) <= _step_in(latest / FILE_NAME)
-        if is_reached and _is_needless(copies[file], new, furthest):
+        ours, theirs = _contents_of(latest / FILE_NAME), _contents_of(file)
+        is_reached = not theirs or (ours and theirs.step <= ours.step)
+        is_foreign = ours and theirs and ours.run != theirs.run and ours.root != theirs.root
+        may_go = not is_foreign or _crowd(latest, earlier)
+        if is_reached and may_go and _is_needless(copies[file], new, furthest):
             shutil.rmtree(file.parent, ignore_errors=True)
             text = "Deleted the rescue file %s, which an earlier start of this worker left."
             log.info(text, file)
 
 
-def _step_in(file: Path) -> int:
+def _crowd(latest: Path, earlier: Iterable[Path]) -> bool:
+    """Whether they take more room than they leave, or leave too little for the next file."""
+    taken_bytes = sum(each.stat().st_size for each in earlier if each.exists())
+    next_bytes = 3 * (latest / FILE_NAME).stat().st_size
+    return shutil.disk_usage(latest).free < max(taken_bytes, next_bytes)
+
+
+def _contents_of(file: Path) -> form.Contents | None:
     with contextlib.suppress(ValueError):
-        return form.read(form.Stored(file), allow_damaged=True).step
-    return -1
+        return form.read(form.Stored(file), allow_damaged=True)
+    return None
 
 
 def _replace(old: Path, new: Path) -> bool:
@@ -382,9 +393,9 @@ class Rescue:
         with self._lock:
             self._write_last(_AHEAD)
 
-    def keep_torn(self, leave: Callable[[], bool], step: int, state: State) -> None:
-        """Like `keep_last_copy`, for a state that an error has left between `step` and the next."""
-        if self._has_crashed and not leave():
+    def keep_torn(self, leave: Callable[[], bool], step: int, state: State, by_exit: bool) -> None:
+        """For a state that an error or an exit has left between `step` and the next."""
+        if (self._has_crashed or by_exit) and not leave():
             capture = state.capture()
             damaged = {tensor.name: step for tensor in capture.describe().tensors}
             texts = _TORN, _ACCEPTING
