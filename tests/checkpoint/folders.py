@@ -30,7 +30,8 @@ def limit(monkeypatch, folder, megabytes, quota=False):
     def free_bytes():
         while True:
             with contextlib.suppress(FileNotFoundError):  # Another writer has renamed one.
-                return int(megabytes * 2**20) - sum(p.stat().st_size for p in folder.iterdir())
+                sizes = {each.st_ino: each.st_size for each in map(os.stat, folder.iterdir())}
+                return int(megabytes * 2**20) - sum(sizes.values())
 
     def limited(descriptor, start, size):
         if size - os.fstat(descriptor).st_size > free_bytes():

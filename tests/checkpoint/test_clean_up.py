@@ -14,12 +14,16 @@ import pytest
 
 import swarmfill
 from swarmfill.checkpoint import file_format, file_store, history, writers
-from swarmfill.checkpoint.draft import Draft
+from swarmfill.checkpoint.copies import Copy, beside
+from swarmfill.checkpoint.draft import Draft, draft_at
 from swarmfill.checkpoint.file_format import Contents
+from swarmfill.checkpoint.locations import locate
 from swarmfill.checkpoint.retention import Rivalry
 from swarmfill.net import files
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
+from tests.checkpoint.buckets import bucket as bucket
+from tests.checkpoint.buckets import s3_port as s3_port
 from tests.checkpoint.buckets import save, state_of
 from tests.checkpoint.donors import donor as donor
 from tests.checkpoint.donors import noise
@@ -269,10 +273,10 @@ def test_room_that_another_writer_has_used_was_not_made_in_vain(tmp_path, monkey
         assert save(file, "x", step, state=noise(1)).path == file
 
 
-def save_seeded(file, step, mean, writer="a"):
+def save_seeded(file, step, mean, writer="a", **more):
     capture = Tree({"w": np.full(1 << 20, step, np.uint8)}, {"mean": mean}).capture()
-    contents = Contents(capture.describe(), step, run_id("x"), root_of(capture), (writer,))
-    with contextlib.closing(Draft(file, resume=False, own=True)) as draft:
+    contents = Contents(capture.describe(), step, run_id("x"), root_of(capture), (writer,), **more)
+    with contextlib.closing(draft_at(locate(file), own=True)) as draft:
         return draft.place(draft.write(contents, capture)).path
 
 
@@ -290,3 +294,20 @@ def test_with_no_room_at_all_another_workers_file_of_that_step_serves(tmp_path, 
     assert save_seeded(file, 1, 7, "b") == file
     with pytest.raises(swarmfill.SwarmfillError, match="No space"):
         save_seeded(file, 1, 7)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_members_seeded_state_also_stays_beside_another_runs_checkpoint(tmp_path, bucket, order):
+    for place in tmp_path / "file", bucket.url:
+        save(place, "Y", 1)
+        for mean, writer in [(7, "member"), (3, "standby")][::order]:
+            saved = save_seeded(place, 1, mean, writer, second_hand=writer == "standby")
+        swarmfill.restore({"w": np.zeros(1 << 20, np.uint8)}, saved, seeded=(seeded := {"mean": 0}))
+        assert seeded == {"mean": 7}
+
+
+def test_with_room_for_two_a_killed_pulls_link_stops_no_pull(donor, whole_draft, monkeypatch):
+    beside(donor.path, Copy(donor.path), "-earlier").hardlink_to(donor.path)
+    limit(monkeypatch, whole_draft.parent, 2.5)
+    donor.pull(3, noise(1))
+    assert steps_in(whole_draft.parent)[-1] == 3

@@ -1,7 +1,7 @@
 """A checkpoint has the most recent seeded state that there is of its step."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -81,3 +81,19 @@ def test_a_standby_that_began_its_save_first_replaces_no_members_seeded_state(ke
         spare.publish(0, Tree(terms(keys["spare"])[0], {"batches": 3}).capture())
         beside = spare.save(path, on_piece=lambda: member.save(path))
     assert (saved(path), saved(beside)) == (7, 3)
+
+
+def test_a_standby_that_has_only_joined_replaces_no_members_seeded_state(keys, tmp_path):
+    def serve():
+        while not joining.done():
+            member.poll()
+            wait([joining], 0.02)
+
+    path, seeded = tmp_path / "saved.safetensors", {"batches": 0}
+    with swarmfill.found(*terms(keys["a"]), seeded=seeded) as member, ThreadPoolExecutor() as pool:
+        own = terms(keys["spare"], member.address)
+        joining = pool.submit(swarmfill.standby, *own, seeded={"batches": 0})
+        serve()
+        with joining.result() as spare:
+            seeded["batches"] = 7
+            assert saved(member.save(path)) == saved(spare.save(path)) == 7

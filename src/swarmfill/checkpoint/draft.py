@@ -294,7 +294,8 @@ class Draft:
             before = _latest_files(target)
             try:
                 if not fits():
-                    if not any(found := retention.expendable(target, self.rivalry.answering)):
+                    found = retention.expendable(target, self.rivalry.answering)
+                    if not found.frees_room:
                         retention.promote_heir(target, self._run)
                         found = retention.expendable(target, self.rivalry.answering)
                     found = history.Expendable() if self._is_over_quota() else found
@@ -367,7 +368,7 @@ def _can_add(target: Path, size: int) -> bool:
         with tempfile.TemporaryFile(dir=target.parent) as file:
             os.posix_fallocate(file.fileno(), 0, size)
     except OSError as error:
-        return error.errno not in history.FULL or any(retention.expendable(target))
+        return error.errno not in history.FULL or retention.expendable(target).frees_room
     return True
 
 

@@ -46,6 +46,11 @@ class Expendable(NamedTuple):
     former: Collection[Path] = ()
     """The last files of related runs that have been passed."""
 
+    @property
+    def frees_room(self) -> bool:
+        """A second link to a file frees none, and a writer that is killed can leave one."""
+        return any(map(_freeing, self))
+
 
 def by_worth(ages_s: Sequence[float]) -> list[int]:
     """The indexes of files of these ages, in the order in which to give them up.

@@ -162,7 +162,7 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
         reason = f"it holds a later step, {theirs.step}, of {whose} run"
     elif theirs.step == ours.step and theirs.root != ours.root and old.confirmed > new.confirmed:
         reason = "it holds other bytes for the same step, and more workers vouched for those"
-    elif _is_staler(new, old):
+    elif is_staler(new, old):
         reason = "it holds the same step, with the seeded state that a member had at that step"
     elif is_same(new, old) and not succeeds(theirs, ours):
         reason = ""
@@ -177,10 +177,17 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
     return reason
 
 
-def _is_staler(new: Checkpoint, old: Checkpoint) -> bool:
+def is_staler(new: Checkpoint, old: Checkpoint) -> bool:
     ours, theirs = new.contents, old.contents
     is_twin = ours.run == theirs.run and is_same(new, old) and ours.second_hand > theirs.second_hand
     return is_twin and ours.description.seeded != theirs.description.seeded and not old.spoiled(new)
+
+
+def serves_for(saved: Contents, ours: Contents, or_anothers: bool) -> bool:
+    """Whether its seeded state can stand for ours, at one step. Another member's is as valid."""
+    is_anothers = saved.witnesses != ours.witnesses and not saved.second_hand
+    is_equal = saved.description.seeded == ours.description.seeded
+    return is_equal or ours.second_hand or (or_anothers and is_anothers)
 
 
 def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:

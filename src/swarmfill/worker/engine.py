@@ -187,6 +187,7 @@ class Engine:
                 self.descent_of,
             )
             self._saver.is_pressed = self.sidecar.is_backlog_nearly_full
+            self._saver.is_standby = lambda: self.life.is_standby
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
             self.sidecar.on_fingerprints = self._differences.hear

@@ -148,6 +148,7 @@ class BucketDraft:
             ours, theirs = new.contents, each.contents
             same = each.label == new.label and ours.run == theirs.run and ranking.is_same(each, new)
             knows_all = {*theirs.revocations} >= {*ours.revocations}
+            same = same and ranking.serves_for(theirs, ours, or_anothers=True)
             if same and knows_all and each.manifest.objection and each.whole:
                 return each
         return None

@@ -115,6 +115,11 @@ class LifeState:
         return self.phase is Phase.JOINING
 
     @property
+    def is_standby(self) -> bool:
+        """Also before it has begun to wait."""
+        return self.standing_by or self.phase is Phase.LEARNER
+
+    @property
     def standing_by(self) -> bool:
         return self.phase in (Phase.STANDBY, Phase.STANDBY_REPAIRING)
 

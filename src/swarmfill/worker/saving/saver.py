@@ -54,6 +54,7 @@ class Saver:
         self._changer: threading.Thread | None = None
         self.is_pressed: Callable[[], bool] = bool
         """Whether this worker is about to miss updates, for not applying those that it has."""
+        self.is_standby: Callable[[], bool] = bool
         self._readings: list[Reading] = []
         self._stored: dict[Location, tuple[bytes, int]] = {}
         """The run and the step of the latest save, for each place that it went to."""
@@ -213,7 +214,7 @@ class Saver:
         )
         when = self._unit, int(alive_at_s * 1000)
         contents = Contents(description, *held, *own, *when, descent=self._descent_of(run))
-        if present := getattr(capture, "present_seeded", None):
+        if not self.is_standby() and (present := getattr(capture, "present_seeded", None)):
             contents = seeded.preferring(contents, present())
         else:
             contents = seeded.second_hand(contents, last)
