@@ -114,8 +114,9 @@ class Pair:
 
         def save_together(*arguments, save=handover.save):
             """The first to exit would leave a starved partner without the last record."""
-            save(*arguments)
+            is_saved = save(*arguments)
             saved.wait(120)
+            return is_saved
 
         saved = threading.Barrier(2)
         with pytest.MonkeyPatch.context() as patch, ThreadPoolExecutor() as pool:

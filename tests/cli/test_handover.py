@@ -9,9 +9,10 @@ import json
 import re
 import shutil
 import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
-from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -236,10 +237,31 @@ def test_a_notice_brings_a_rescue_file_while_the_handovers_volume_hangs(run, mon
     run.logged("c", "HandedOver: .* has saved its copy")
 
 
-def test_a_worker_with_no_folder_does_not_claim_to_have_saved(tmp_path):
-    standing = Mock(handover=Handover(("a",), 0, 0), step=5)
-    with pytest.raises(swarmfill.HandedOver, match="step 5, and this worker did not save"):
-        handover.save(swarmfill.Config(credentials=tmp_path), "h", None, standing, bool, id, False)
+def test_a_worker_with_no_folder_does_not_claim_to_have_saved(tmp_path, monkeypatch):
+    def train():
+        with pytest.raises(swarmfill.HandedOver, match="has saved its copy"), founder:
+            while True:
+                founder.commit(np.ones(1))
+                time.sleep(0.05)
+
+    def save_together(*arguments, save=handover.save):
+        """The founder's exit would leave a starved standby without the last record."""
+        both.wait(120)
+        return save(*arguments)
+
+    keys, both = throwaway_run(tmp_path, "ah"), threading.Barrier(2)
+    a, h = (swarmfill.Config(credentials=keys[each], listen="127.0.0.1:0") for each in "ah")
+    founder = swarmfill.found({}, id, dataclasses.replace(a, handover_folder=tmp_path))
+    monkeypatch.setattr(handover, "save", save_together)
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        stack.callback(founder.interrupt)
+        training = pool.submit(train)
+        spare = swarmfill.standby({}, id, dataclasses.replace(h, neighbors=[founder.address]))
+        words = ["handover", founder.address, f"--credentials={keys['a']}", "--yes"]
+        pool.submit(CliRunner().invoke, main, words)
+        with pytest.raises(swarmfill.HandedOver, match="this worker did not save"), spare:
+            spare.wait()
+        training.result()
 
 
 @pytest.mark.parametrize("kind", ["unrelated", "earlier"])

@@ -536,7 +536,7 @@ class Engine:
                 self.write_rescue_file(reason)
             case effects.HandOver() if standing := self.life.standing:
                 alive = self._require_savable
-                handover.save(
+                is_saved = handover.save(
                     self._config,
                     self.life.name,
                     self._saver,
@@ -545,6 +545,9 @@ class Engine:
                     self.rescue.waiting,
                     self.start.calls_found,
                 )
+                if not is_saved:
+                    copy = "did not save, since it has no handover_folder"
+                    raise HandedOver(HANDED_OVER.format(step=standing.step, copy=copy))
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)

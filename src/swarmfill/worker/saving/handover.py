@@ -17,10 +17,9 @@ from typing import cast
 from msgspec.structs import replace
 
 from swarmfill.config import Config
-from swarmfill.errors import HandedOver, SwarmfillError
+from swarmfill.errors import SwarmfillError
 from swarmfill.group.events import Standing
 from swarmfill.ops import notes
-from swarmfill.worker.life.state import HANDED_OVER
 from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
 
@@ -42,16 +41,16 @@ def save(
     alive: Callable[[], None],
     waiting: Callable[[str], contextlib.AbstractContextManager[Callable[[], None]]],
     calls_found: bool,
-) -> None:
-    """Every worker is about to exit, so this one stays for as long as its copy is not on disk."""
+) -> bool:
+    """Every worker is about to exit, so this one stays for as long as its copy is not on disk.
+
+    False if it has no place for a copy.
+    """
     handover, folder = standing.handover, notes.folder_of(config, name)
     assert handover
     if folder is None:
         reason = "This worker is to found the next run, but has no handover_folder"
-        if name in handover.founders and rescue.write(saver, reason):
-            return
-        copy = "did not save, since it has no handover_folder"
-        raise HandedOver(HANDED_OVER.format(step=standing.step, copy=copy))
+        return name in handover.founders and bool(rescue.write(saver, reason))
     terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
     run = standing.run.hex()
     electors = [each for each in handover.electors if handover.size % 2 or each != terms[0]]
@@ -91,3 +90,4 @@ def save(
     for earlier in {*folder.glob("????????-step-*.safetensors")} - {path}:
         with contextlib.suppress(OSError):
             earlier.unlink()
+    return True
