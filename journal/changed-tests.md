@@ -96,3 +96,13 @@ Another model, which wrote none of these changes, read them. It ran none of them
 | `another_program_vouches_for_a_joiner` | Its bound went from 30 steps to 3, and back. | It is as strict as at 9819179c. The reason for 30, a turn of scrub ranges, is gone, and no other is given. |
 | "A copy has no vote against a seal" | It also asks `weigh` directly. | It holds, and the story's assertions stay. The mutant now shows only that the rule acts, and not that a run needs it. |
 | `lab/test_flaws`, `lab/test_unjudged` | A large state's wrong gradient is a violation. | They are stricter. |
+
+## A third reading, up to 784a3c2d
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_carrying` | Its stand-ins moved to `tests/data/streams.py`. | It holds. No test changed. |
+| `test_safe_stops` | The story in which killed leavers cost one step is gone. | It holds. It asserted the loss, and `test_slow_heirs` asserts the fix. |
+| `worker/test_audits` | The tests of scrub ranges and of hashing ahead went with that code. | It holds. Their successor requires every root to see each of the same flips. |
+| Both `test_self_check` | One story stops at step 30 for 31, and one patch is gone. | They are stricter, since the difference is now seen in its own step. |
+| `scrub_checker.py` | It is deleted. | It holds. It allowed a wrong state one turn of ranges, and the judge now fails an unchecked gradient at its first step. |
