@@ -7,7 +7,6 @@ average of a model with BatchNorm changes seeded buffers in `after_step`. That w
 program's own, so nothing was loaded.
 
 The standby now compares its seeded state with what it loaded before its first `apply` in `wait`, and not at
-the promotion. A program that sets any seeded value before `wait` still keeps all of its own, old buffers
-included.
+the promotion. A program that sets any seeded value before `wait` [now keeps just that entry](own-seed-keeps-all-old-buffers.md).
 
 Test: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state`.

@@ -12,7 +12,7 @@ Subject: States. Rank 2. Fixed.
 
 A change that is still there inside `commit` is no swap, and the donor shows it as before. Otherwise `recover` would wait for ever on a survivor with a flipped bit.
 
-The root that the worker takes after `apply` was the first choice, but only a state that hashes in 1% of a step has one. Frozen parameters and those on a GPU have [an entry of their own](swap-of-some-frozen-rows-is-not-seen.md).
+The root that the worker takes after `apply` was the first choice, but only a state that hashed in 1% of a step had one. [It is used now](swap-of-some-frozen-rows-is-not-seen.md).
 
 **Cost.** One hash of the trained parameters in each step of `Replica` on a CPU, which reads a third of the bytes that Adam's step does. The DiLoCos do not serve their live weights, and pay nothing.
 

@@ -109,3 +109,14 @@ def test_the_outer_step_gives_the_cpus_bits(precision, width):
         rule.apply(*host, offer.cpu(), 3.0, turn)
     assert torch.equal(there.cpu().view(torch.uint8), host.view(torch.uint8))
     assert host[1, -1000:].any()
+
+
+@pytest.mark.parametrize("is_trained", [True, False])
+def test_a_swap_of_one_value_is_seen(is_trained):
+    model, _, replica = make(0)
+    values = next(model.parameters()).requires_grad_(is_trained).data.view(-1)[:1]
+    has_changed = replica.state.capture().watch()
+    values.neg_()
+    assert has_changed()
+    values.neg_()
+    assert not has_changed()

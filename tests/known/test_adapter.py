@@ -70,13 +70,14 @@ def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
             teacher.weight.data.lerp_(model.weight.data, 0.1)
 
 
-@known("swap-of-some-frozen-rows-is-not-seen")
-def test_a_swap_of_a_few_frozen_rows_is_seen():
+@known("frozen-swap-outlasts-a-sync")
+def test_frozen_rows_that_are_swapped_during_a_sync_are_seen():
     (model := torch.nn.Linear(16, 16)).weight.requires_grad_(False)
-    capture = Replica(model, torch.optim.SGD([model.bias])).state.capture()
-    has_changed = capture.watch()
+    state = StreamingDiLoCo(model, torch.optim.SGD([model.bias])).state
+    state.capture().watch()
     model.weight.data[:2] = 0
-    assert capture.swapped() or has_changed()
+    capture = state.capture()
+    assert capture.swapped() or capture.watch()()
 
 
 @known("optimizer-without-memory-ends-the-worker", MemoryError)

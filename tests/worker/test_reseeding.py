@@ -70,8 +70,42 @@ def test_only_a_change_before_the_wait_is_the_programs(before):
     own["n"] += before
     with reseeder.waiting(tree):
         own["n"] += 1
-    reseeder.fetched = b"a member's"
-    assert reseeder.should_load != before
+    reseeder.fetched = Tree({}, {"n": 50}).capture().describe().seeded
+    reseeder.load(tree)
+    assert own["n"] == (3 if before else 50)
+
+
+def promoted(make, change):
+    """The seeded state of a standby whose program has made that change before `wait`."""
+    tree, reseeder = Tree({}, own := make(0)), Reseeder(None)
+    tree.prepare()
+    reseeder.joined(tree)
+    change(own)
+    with reseeder.waiting(tree):
+        reseeder.fetched = Tree({}, make(1)).capture().describe().seeded
+        reseeder.load(tree)
+    return own
+
+
+def test_an_entry_is_kept_or_loaded_as_one_and_in_place():
+    def make(n):
+        return {"rng": {"key": np.full(2, n), "position": n}, "mean": np.full(2, n), "old": n}
+
+    def change(own):
+        held.extend([own["rng"]["key"], own["mean"]])
+        own["rng"]["key"][0], own["new"] = 7, own.pop("old")
+
+    held = []
+    own = promoted(make, change)
+    assert own == {"rng": {"key": held[0], "position": 0}, "mean": held[1], "new": 0}
+    assert [each.tolist() for each in held] == [[7, 0], [1, 1]]
+
+
+@pytest.mark.parametrize(
+    ("items", "expected"), [([7, 0], [7, 1]), ([0, 0, 7], [1, 1, 7]), ([0], [1])]
+)
+def test_so_is_an_item_of_a_list(items, expected):
+    assert promoted(lambda n: [n, n], lambda own: own.__init__(items)) == expected
 
 
 def promoted_during_apply(tmp_path, promote):
@@ -143,3 +177,38 @@ def test_older_seeded_state_changes_nothing_of_the_replicated():
     ours.take_seeded(theirs)
     assert state["best"] is state["last"] and state["w"] is weights and seeded == {"n": 7}
     assert served == ours.capture().describe().seeded
+
+
+def test_a_standby_that_sets_one_seeded_value_takes_on_a_members_others(tmp_path):
+    keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
+
+    def terms(name, *neighbors):
+        config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
+        return {}, id, config
+
+    def train():
+        while not stop.wait(0.02):
+            theirs["mean"] += 1
+            founder.commit([1.0])
+
+    def served():
+        at, found = spare.address, {"mean": 0, "seed": 0}
+        with Puller(keys["operator"], [at], authority=at, salvage=True) as puller:
+            puller.pull(Tree({}, found))
+        return found["mean"]
+
+    theirs, own = ({"mean": 0, "seed": 0} for _ in "ab")
+    with swarmfill.found(*terms("a"), seeded=theirs) as founder, ThreadPoolExecutor(2) as pool:
+        pool.submit(train)
+        try:
+            spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
+            own["seed"], first = 7, own["mean"]
+            waiting = pool.submit(spare.wait)
+            try:
+                wait_until(lambda: served() > first)
+            finally:
+                spare.promote()
+                waiting.result().close()
+        finally:
+            stop.set()
+    assert own["seed"] == 7 and own["mean"] > first

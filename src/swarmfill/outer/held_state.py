@@ -7,7 +7,7 @@ all else unchanged: frozen weights, the adapter's own values and the seeded stat
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -128,7 +128,7 @@ class HeldState:
                 raise LayoutMismatch(name, self._terms[name], theirs)
         return _Load(self._take, self._views)
 
-    # With these three, the worker fetches a member's seeded state now and then, and serves that.
+    # With these four, the worker fetches a member's seeded state now and then, and serves that.
 
     def copy_seeded(self) -> bytes:
         return self._seeded
@@ -136,7 +136,10 @@ class HeldState:
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         return theirs
 
-    def take_seeded(self, theirs: bytes) -> None:
+    def seeded_entries(self) -> dict[Hashable, bytes]:
+        return {}  # No program can set any.
+
+    def take_seeded(self, theirs: bytes, kept: Collection[Hashable] = ()) -> None:
         self._seeded = theirs
 
     def _take(self, description: Description) -> None:

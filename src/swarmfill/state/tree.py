@@ -8,13 +8,13 @@ import functools
 import itertools
 import logging
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Hashable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 
 from swarmfill.errors import LayoutMismatch, Misloaded, ProtocolError, UnsupportedValue
-from swarmfill.state import arrays, codec, locks, placement, restoring
+from swarmfill.state import arrays, codec, entries, locks, placement, restoring
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
@@ -61,6 +61,7 @@ class Tree:
         self.parts, self.touches = None if parts is None else Parts(parts), touches
         self._replicated = _Root("state", replicated)
         self._seeded = None if seeded is None else _Root("seeded", seeded)
+        self._seeded_root = {} if seeded is None else seeded
 
     @property
     def has_seeded(self) -> bool:
@@ -137,13 +138,17 @@ class Tree:
         said = _read(theirs)[0]
         return codec.encode({"placement": said.encode(), "seeded": _OWN}) if said else theirs
 
-    def take_seeded(self, theirs: bytes) -> None:
-        if found := self.load_seeded(_read(theirs)[1]):
-            filling, values, contents = found
-            for buffer, content in zip(filling.buffers, contents, strict=True):
-                buffer[:] = content
-            filling.settle()
-            filling.take(values)
+    def seeded_entries(self) -> dict[Hashable, bytes]:
+        return entries.encoded(self._seeded_root)
+
+    def take_seeded(self, theirs: bytes, kept: Collection[Hashable] = ()) -> None:
+        with entries.set_aside(self._seeded_root, kept):
+            if found := self.load_seeded(_read(theirs)[1]):
+                filling, values, contents = found
+                for buffer, content in zip(filling.buffers, contents, strict=True):
+                    buffer[:] = content
+                filling.settle()
+                filling.take(values)
 
     def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
         """Checks and allocates. Gives the values and contents with which to finish."""

@@ -497,9 +497,9 @@ class Engine:
             case effects.Publish(step=step):
                 self._publish(step)
                 self._show_differences()
-            case effects.Reseed() if self._reseeder.should_load:
+            case effects.Reseed() if self._reseeder.fetched:
                 self._withdraw()
-                cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
+                self._reseeder.load(cast(Reseedable, self._state))
                 self._publish(self.life.step)
             case effects.Withdraw():
                 self._withdraw()
@@ -561,7 +561,7 @@ class Engine:
             case effects.Inspect() if self._sealing:
                 return self._sealing.inspect()
             case effects.Seal(parts_only=parts_only, known=known):
-                root = b"" if parts_only else known or self._hasher.seal(self._state)
+                root = b"" if parts_only else self._hasher.seal(self._state, known)
                 if root:
                     self._spare.keep(self._state)
                 return effects.Sealed(root) if root else None
@@ -786,7 +786,7 @@ class Engine:
             served = self._reseeder.over(self._state, capture, step)
         else:
             self._reseeder.close()
-        self._state_reader.publish(step, served, versions=versions)
+        self._state_reader.publish(step, served, versions=versions, seal=self._hasher.sealed)
         self._saver.publish(step, served if self.life.standing_by else Live(self._state, capture))
         self._published_step, self._repairing = step, False
         if not (self._sealing and self._sealing.seals.damaged):

@@ -6,6 +6,7 @@ from torch import nn
 from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import DiLoCo, Replica
 from swarmfill.transfer import Puller, Server
+from swarmfill.worker.joining.reseeding import Reseeder
 from tests.torch.state.boxes import Box
 from tests.torch.support import Net, adamw, replicated, send, train
 
@@ -59,3 +60,21 @@ def test_a_repair_takes_the_buffers_that_after_step_has_written(tmp_path):
         server.publish(3, donor[2].state)
         puller.pull(member[2].state, keeps_seeded=True)
     assert (member[0].mask.tolist(), member[0].own.tolist()) == ([0] * 4, [2] * 4)
+
+
+def test_a_promotion_keeps_only_the_object_and_the_buffer_that_the_program_has_set():
+    def make(number):
+        model, box = nn.BatchNorm1d(2), Box(seed=number, position=number)
+        for buffer in model.buffers():
+            buffer.fill_(number)
+        return model, box, Replica(model, torch.optim.SGD(model.parameters()), seeded={"box": box})
+
+    (model, box, replica), reseeder = make(0), Reseeder(None)
+    reseeder.joined(replica.state)
+    box.load_state_dict({"seed": 7, "position": 0})
+    model.num_batches_tracked.fill_(7)
+    with reseeder.waiting(replica.state):
+        reseeder.fetched = make(1)[2].state.capture().describe().seeded
+        reseeder.load(replica.state)
+    assert box.state_dict() == {"seed": 7, "position": 0}
+    assert [each.tolist() for each in model.buffers()] == [[1, 1], [1, 1], 7]

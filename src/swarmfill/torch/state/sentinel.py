@@ -11,8 +11,9 @@ import torch
 
 from swarmfill.bulk import blocks
 from swarmfill.errors import UnsupportedValue
-from swarmfill.state.store import Range
-from swarmfill.torch.memory import HostViews, held, on_host
+from swarmfill.state.store import Range, Store
+from swarmfill.torch.device.store import TensorStore
+from swarmfill.torch.memory import HostViews, dense, held
 from swarmfill.transfer.store import HostStore
 
 _PARAMS, _VALUES, _MIDDLE_BYTES = 4, 16, 64
@@ -25,12 +26,12 @@ class Sentinel:
     """
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
-        on_cpu = [t for t in tensors if t.is_cpu and t.itemsize > 1]
+        # A loop may also merge an adapter into frozen parameters.
+        self._all = [t for t in tensors if t.requires_grad or isinstance(t, torch.nn.Parameter)]
+        on_cpu = [t for t in self._all if t.is_cpu and t.itemsize > 1]
         params = [t for t in on_cpu if t.requires_grad]
-        # A loop may merge an adapter into these.
         frozen = [t for t in on_cpu if not t.requires_grad and type(t) is torch.nn.Parameter]
         places = {at * (len(params) - 1) // (_PARAMS - 1) for at in range(_PARAMS)}
-        self._all = params
         self._dense = [param for param in (*params, *frozen) if param.is_contiguous()]
         self._params = [params[at] for at in places if params and params[at].numel()]
         self._params += [param for param in params if not param.is_contiguous()]
@@ -46,13 +47,13 @@ class Sentinel:
         return lambda: self._digest() != digest
 
     def _digest(self) -> list[bytes] | None:
+        if not (size := sum(param.nbytes for param in self._all)):
+            return []
         try:
-            buffers = HostViews(list(map(on_host, self._all))).buffers
+            scan = _store_of(self._all).scan([Range(range(len(self._all)), 0, size)])
+            return scan.run(blocks.thread_count(size))
         except UnsupportedValue:
             return []
-        size = sum(map(len, buffers))
-        scan = HostStore(buffers).scan([Range(range(len(buffers)), 0, size)]) if size else None
-        return scan.run(blocks.thread_count(size)) if scan else []
 
     def _take(self) -> list[bytes]:
         try:
@@ -60,6 +61,12 @@ class Sentinel:
             return [*(_sample_of(held(param)) for param in self._params), *middles]
         except UnsupportedValue:  # Its storage was freed, which whoever reads it will report.
             return []
+
+
+def _store_of(params: list[torch.Tensor]) -> Store:
+    if all(param.is_cpu for param in params):
+        return HostStore(HostViews(list(map(dense, params))).buffers)
+    return TensorStore(params, {})
 
 
 def _middle(memory: memoryview) -> bytes:

@@ -7,7 +7,7 @@ import copy
 import dataclasses
 import functools
 import operator
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -180,9 +180,20 @@ class TorchState:
             stepped = {name: found["buffers"][name] for name in found.get("stepped", ())}
             return tensors.pack(kept | {"stepped_values": stepped})
 
-    def take_seeded(self, theirs: bytes) -> None:
+    def seeded_entries(self) -> dict[Hashable, bytes]:
+        return {key: tensors.pack([value]) for key, value in self._seeded_entries().items()}
+
+    def _seeded_entries(self) -> dict[tuple[str, str], Any]:
+        own, kinds = self._copy_seeded(), ("buffers", "extra", "objects", "statistics")
+        return {(kind, name): value for kind in kinds for name, value in own[kind].items()}
+
+    def take_seeded(self, theirs: bytes, kept: Collection[Hashable] = ()) -> None:
+        own = self._seeded_entries() if kept else {}
         with _well_formed():
-            self._take_seeded(tensors.unpack(theirs))
+            seeded = tensors.unpack(theirs)
+            for kind, name in own.keys() & kept:
+                seeded[kind][name] = own[kind, name]
+            self._take_seeded(seeded)
         if self._after_load:  # It also passes the buffers on to the other ranks.
             self._after_load()
 

@@ -17,10 +17,11 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from swarmfill import headroom, shortage
-from swarmfill.state.layout import Capture, watch
+from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
 from swarmfill.transfer.division import runs_of
 from swarmfill.transfer.serve import ipc, shared
+from swarmfill.transfer.serve.alterations import Alterations
 from swarmfill.transfer.serve.read_queue import ReadQueue, Window
 from swarmfill.transfer.serve.snapshot import Snapshot
 from swarmfill.transfer.serve.step_reader import Damaged, Guard, Layouts, StepReader
@@ -94,11 +95,12 @@ class StateReader:
         lacking: tuple[tuple[int, int], ...] | None = None,
         versions: Versions = UNVERSIONED,
         layout: bytes = b"",
+        seal: bytes = b"",
     ) -> None:
         """The state is at this step, and read-only until `changing` or `withdraw`.
 
         A worker that is still joining, or is damaged, names the shards that it lacks. They are
-        numbered as in `layout`, by default that of the `versions`.
+        numbered as in `layout`, by default that of the `versions`. `seal` is for `Alterations`.
         """
         queue = self._queue
         if step < queue.oldest:
@@ -109,14 +111,14 @@ class StateReader:
             saved = {reader.step: runs_of(each.saved) for reader, each, _ in self._snapshots()}
         facts = time.monotonic(), self._apply_s, versions, saved if self._guard else None
         published = ipc.Published(step, lacking, *facts)
-        is_altered = self._while_lent(watch(capture) if lacking is None else bool)
+        alterations = Alterations(capture, seal, lambda: self.is_lent) if lacking is None else None
         shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            reader = StepReader(step, capture, self._layouts, versions, self._guard, is_altered)
+            reader = StepReader(step, capture, self._layouts, versions, self._guard, alterations)
             queue.open(Window(reader, versions, lacking, layout or versions.layout))
             self._lock.notify_all()
 
@@ -167,10 +169,6 @@ class StateReader:
             thread.join()
         self._layouts.close()
         self._channel.close()
-
-    def _while_lent(self, is_altered: Callable[[], bool]) -> Callable[[], bool]:
-        """A change that outlasts the program's turn is damage. It is shown, and so outvoted."""
-        return lambda: self.is_lent and is_altered()
 
     def _end_window(
         self, next_step: int, gives_up: _GivesUp = _never, writes: frozenset[int] | None = None

@@ -21,6 +21,7 @@ from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
 from swarmfill.transfer.serve import ipc, pool, shared
+from swarmfill.transfer.serve.alterations import Alterations, Roots
 from swarmfill.transfer.serve.snapshot import Snapshot
 from swarmfill.transfer.store import HostStore, store_of
 from swarmfill.transfer.versions import UNVERSIONED, Versions
@@ -156,9 +157,9 @@ class StepReader:
         layouts: Layouts,
         versions: Versions = UNVERSIONED,
         guard: Guard | None = None,
-        is_altered: Callable[[], bool] = bool,
+        alterations: Alterations | None = None,
     ) -> None:
-        self._guard, self._is_altered = guard, is_altered
+        self._guard, self._alterations = guard, alterations
         self.step, self.capture, self._layouts, self._versions = step, capture, layouts, versions
         self._lock = threading.Lock()
         self._store: Store | None = None
@@ -298,13 +299,15 @@ class StepReader:
             self._require_sound(())
             roots = sealed
         elif division := self.layout.divisions.get(layout):
+            is_whole = division is self.layout.whole
+            part_groups = {COMMON, WHOLE} if is_whole else set().union(*wanted.values())
 
-            def read() -> dict[int, bytes]:
-                hashing = self._hashing(division, set().union(*wanted.values()))
+            def read() -> Roots:
+                hashing = self._hashing(division, part_groups)
                 with self._scanning(hashing.scan, first, yields):
                     return hashing.run()
 
-            careful = self._unaltered if division is self.layout.whole else self._unswapped
+            careful = self._unaltered if is_whole else self._unswapped
             if not (roots := careful(read)):
                 return False
             self._require_sound(None)
@@ -362,12 +365,13 @@ class StepReader:
             if self._ending or not is_swapped(self.capture):
                 return found
 
-    def _unaltered(self, read: Callable[[], T]) -> T:
+    def _unaltered(self, read: Callable[[], Roots]) -> Roots:
         """Like `_unswapped`, but exact, for the roots that a checkpoint's bytes must match."""
+        if not self._alterations:
+            return self._unswapped(read)
         wait_s = _LOOK_AGAIN_S
         while True:
-            was_altered, found = self._is_altered(), self._unswapped(read)
-            if not (was_altered or self._is_altered()):
+            if (found := self._alterations.unaltered(lambda: self._unswapped(read))) is not None:
                 return found
             if self._ending:
                 return read()

@@ -16,6 +16,8 @@ class Hasher:
         self._background = shortage.Pool(1, "swarmfill-hash")
         self._running: Future[bytes] | None = None
         self._costs_s: deque[float] = deque(maxlen=3)
+        self.sealed = b""
+        """What `seal` last gave, unless the library has changed the state since."""
 
     @property
     def cost_s(self) -> float:
@@ -30,11 +32,13 @@ class Hasher:
         running, self._running = self._running, None
         return (running and running.result()) or self._hash(state.capture())
 
-    def seal(self, state: State) -> bytes:
-        return self._hash_unswapped(state.capture())
+    def seal(self, state: State, known: bytes = b"") -> bytes:
+        self.sealed = known or self._hash_unswapped(state.capture())
+        return self.sealed
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
+        self.sealed = b""
         running, self._running = self._running, None
         if running and not running.cancel():
             running.result()

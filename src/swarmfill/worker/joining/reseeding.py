@@ -2,7 +2,7 @@
 
 A standby runs no forward pass, so its own BatchNorm statistics stay those of the day it joined. It
 fetches a proven member's now and then, and describes itself with those to joiners and checkpoints.
-It takes them on when it is promoted, unless the program changed its own before it called `wait`.
+It takes them on when it is promoted, but for the entries that the program set before `wait`.
 """
 
 from __future__ import annotations
@@ -11,7 +11,7 @@ import contextlib
 import functools
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Sequence
 from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
@@ -44,8 +44,11 @@ class Reseedable(Protocol):
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         """`own`, with what differs by worker taken from `theirs`. It may run on any thread."""
 
-    def take_seeded(self, theirs: bytes) -> None:
-        """Loads what differs by worker, and nothing else."""
+    def seeded_entries(self) -> dict[Hashable, bytes]:
+        """For each value that is loaded or kept as one, any bytes that change when it does."""
+
+    def take_seeded(self, theirs: bytes, kept: Collection[Hashable] = ()) -> None:
+        """Loads what differs by worker, except the `kept` entries, and nothing else."""
 
 
 class _Reseeded:
@@ -97,10 +100,10 @@ class Reseeder:
         self._open_puller = open_puller
         self._began = self._due_at = 0.0
         self._asking: tuple[Puller, Describing] | None = None
-        self._last: bytes | None = None
+        self._last: dict[Hashable, bytes] | None = None
         """The standby's own seeded state, as it was last handed to the program."""
-        self.is_chosen = False
-        """The program has set the standby's seeded state, so nothing loads a member's over it."""
+        self._chosen: set[Hashable] = set()
+        """The entries that the program has set. Nothing loads a member's over them."""
         self.fetched = b""
         """A proven member's seeded state, if that differs from the standby's own."""
 
@@ -122,13 +125,13 @@ class Reseeder:
         return cast(Capture, _Reseeded(state, capture, self.fetched)) if self.fetched else capture
 
     def joined(self, state: State) -> None:
-        self._last = state.copy_seeded() if isinstance(state, Reseedable) else None
+        self._last = state.seeded_entries() if isinstance(state, Reseedable) else None
 
     @contextlib.contextmanager
     def waiting(self, state: State) -> Iterator[None]:
         """Spans `wait`. A change before it is the program's, and one during it is not kept."""
         if self._last is not None and isinstance(state, Reseedable):
-            self.is_chosen |= state.copy_seeded() != self._last
+            self._chosen |= {key for key, _ in state.seeded_entries().items() ^ self._last.items()}
         try:
             yield
         except (SwarmfillError, KeyboardInterrupt):  # The program may call `wait` again.
@@ -136,8 +139,11 @@ class Reseeder:
             raise
 
     @property
-    def should_load(self) -> bool:
-        return bool(self.fetched) and not self.is_chosen
+    def is_chosen(self) -> bool:
+        return bool(self._chosen)
+
+    def load(self, state: Reseedable) -> None:
+        state.take_seeded(self.fetched, self._chosen)
 
     def close(self) -> None:
         """Forgets what was fetched, once the state has been loaded anew or is being trained."""
