@@ -80,6 +80,30 @@ def test_a_new_size_applies_to_the_leased_batches_and_leaves_none_of_one(size, c
     assert sum(len(batch) < size for batch in left) <= 2 * (2 * count + 1)
 
 
+@pytest.mark.parametrize("size", [5, 7, 16])
+@pytest.mark.parametrize("length", [640, 8000])
+@pytest.mark.parametrize("cuts_anew", [False, True])
+def test_a_new_size_applies_at_once_and_the_last_rounds_batches_come_singly(
+    size, length, cuts_anew
+):
+    group = Stream(Sampler(length, 8, epochs=2), "a", parts=8)
+    resuming.cut_anew(group.sampler.state, Cut(8, {"x": 8}))
+    for _ in range(12):
+        group.sync()
+    sampler, sizes = restored(group.sampler.state_dict(), Sampler(length, size, epochs=2)), []
+    if cuts_anew:
+        resuming.cut_anew(sampler.state, Cut(8, {"x": 8, "y": 0}))
+    group.start(sampler, "b")
+    while not sampler.epoch:
+        sizes += filter(None, [len(group.trainers["b"].batch)])
+        group.sync()
+    assert not group.lacking(1)
+    assert sizes[:32].count(size) >= 30  # The lease's untouched batches may end on two short ones.
+    if length == 8000:
+        short = [at for at in range(32, length // size - 32) if sizes[at] != size]
+        assert len(short) >= 7 and all(b - a > 30 for a, b in itertools.pairwise(short))
+
+
 def test_the_longest_header_fits_a_note_and_the_rest_is_reported_later():
     borrower, large = Borrower(None), (1 << 32) - 1
     borrower.take(lease := Lease(large, 0, (Span(0, 255, 2),)))

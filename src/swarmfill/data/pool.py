@@ -18,6 +18,7 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
 _MAX_ASIDE = 1024
 """Beyond so many batches, the earliest have their last try before their epoch's end."""
+_FRESH_PER_SHORT = 32
 
 
 class BatchPool:
@@ -98,6 +99,22 @@ class BatchPool:
                 self._returned.append(spans.to_text(span))
                 self._sorted = False
 
+    def put_recut(self, recut: Iterable[Span]) -> None:
+        """Like `put`, but short batches that some parts have carried come one at a time.
+
+        Each worker's last round leaves those, and they cannot be joined. Together they would make
+        a round of another batch size. Any that its epoch has no room for come at that epoch's end.
+        """
+        size, turn = self._state["batch_size"], self._next - 1
+        for span in recut:
+            if span.carried and span.size < size and not (span.noted or self.is_pressing(span)):
+                last = (self.epoch_of(span) + 1) * self._length - 1
+                turn = min(turn + _FRESH_PER_SHORT * size, last)
+                self._returned.append(spans.to_text(span, turn))
+                self._sorted = False
+            else:
+                self.put([span])
+
     def set_size(self, size: int) -> None:
         """How many workers there are for the batches that are dealt next."""
         self._alone = size <= 1
@@ -162,9 +179,9 @@ class BatchPool:
         return found
 
     def _take_returned(self, count: int) -> Span | None:
-        if not self._returned or not self._exists(
-            (span := spans.from_text(self._returned[-1])).start
-        ):
+        if not self._returned or spans.turn_of(self._returned[-1]) >= self._next:
+            return None
+        if not self._exists((span := spans.from_text(self._returned[-1])).start):
             return None
         self._returned.pop()
         if span.count <= count:

@@ -81,7 +81,7 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
     if size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
         stretches = _stretches([*pool.take_all(), *found], state["length"])
-        pool.put(piece for span in stretches for piece in _recut(span, size))
+        pool.put_recut(piece for span in stretches for piece in _recut(span, size))
     pool.commit()
     return state
 
@@ -110,11 +110,12 @@ def cut_anew(state: dict[str, Any], cut: parts.Cut) -> None:
         [[first + at for at in old] for first, old in zip(firsts, sources, strict=True) if old]
         for sources in zip(*map(cut.sources, cuts), strict=True)
     ]
-    pool, longest = end_leases(state), 0
+    pool, longest, recut = end_leases(state), 0, []
     for span in pool.take_all():
         had, longest = span.carried.ljust(width, b"\0"), max(longest, len(span.carried))
         has = bytes(max((min(had[at] for at in old) for old in each), default=0) for each in ways)
-        pool.put([replace(span, carried=trimmed(has + had))])
+        recut.append(replace(span, carried=trimmed(has + had)))
+    pool.put_recut(recut)
     pool.commit()
     state["parts"] = [text, *(t for t, at in zip(texts, firsts, strict=True) if at < longest)]
 

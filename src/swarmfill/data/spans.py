@@ -169,9 +169,13 @@ _KEY_DIGITS = 24
 _encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(Span).decode
 
 
-def to_text(span: Span) -> str:
-    """Texts sort as their spans' starts do."""
-    return str(span.start).zfill(_KEY_DIGITS) + _encode(span).decode()
+def to_text(span: Span, turn: int = 0) -> str:
+    """Texts sort by their turns. That is the span's start, unless a later position is given."""
+    return str(max(span.start, turn)).zfill(_KEY_DIGITS) + _encode(span).decode()
+
+
+def turn_of(text: str) -> int:
+    return int(text[:_KEY_DIGITS])
 
 
 def from_text(text: str) -> Span:
