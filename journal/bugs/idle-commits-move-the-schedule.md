@@ -13,6 +13,6 @@ Apart from that, a drain did not wait for a trainer that was evaluating, so with
 Under plain DiLoCo, whose drain added a whole round for each empty one, a drain's rounds count only the steps that were taken.
 Without a sampler, a drain waits for a busy trainer's work until its time is over.
 
-Within a run, `worker.step` still counts the commits after the data's end.
+The count within a run [has its own entry](steps-run-on-without-data.md).
 
 **Test.** `tests/torch/schemes/test_idle_steps.py`.

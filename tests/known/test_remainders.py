@@ -4,15 +4,12 @@ import contextlib
 
 import numpy as np
 import pytest
-import torch
 
-from swarmfill import ConfigError, Sampler
+from swarmfill import ConfigError
 from swarmfill.lab.simulator.model import Host
 from swarmfill.state import condition
 from swarmfill.state.tree import Tree
-from swarmfill.torch import StreamingDiLoCo
 from tests.lab.simulator.staging import group, take_steps
-from tests.torch.conftest import configs as configs
 from tests.transfer.conftest import rig as rig
 
 
@@ -46,15 +43,3 @@ def test_a_hidden_standby_finds_a_group_that_was_replaced_while_it_was_cut_off()
     world.timeline.run(2)
     world.settle()
     assert not standby.lane.dead, "it had to be restarted"
-
-
-@known("smaller-wrong-results")
-def test_the_commits_after_the_end_of_the_data_are_no_steps(configs):
-    model = torch.nn.Linear(64, 8)
-    optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    replica = StreamingDiLoCo(model, optimizer, inner_steps=8, sampler=Sampler(20))
-    with replica.found(configs[0]) as worker:
-        for _ in worker.batches(range(20)):
-            model(torch.ones(64)).sum().backward()
-            worker.commit()
-        assert worker.step == 20

@@ -56,6 +56,8 @@ class Header(NamedTuple):
     """See `OuterState.idle_steps`."""
     wanted_syncs: int = 0
     """How many syncs it wants in the step after the next, if offers are given early."""
+    rests: bool = False
+    """The sampler had no batch for its trainer's last commit."""
 
     def entry(self, at: int) -> Entry:
         """A worker with no entry for one of the step's syncs has sent no offer for it."""

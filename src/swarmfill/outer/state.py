@@ -65,11 +65,11 @@ class OuterState:
         self.shift = 0
         """The schedule's offset in inner steps. See `Schedule.shift`."""
         self.stopped_at = 0
-        """In a handover, the last inner step that anybody trained. The next run begins there."""
+        """`trained_to`, in a handover and while nobody has a batch. A next run begins there."""
         self.trained_to = 0
         """The last inner step that anybody has trained, or 0 if that is not known."""
         self.idle_steps = 0
-        """The commits of drains, which bring syncs about and are no inner steps."""
+        """The commits made meanwhile, which bring syncs about and are no inner steps."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
@@ -162,7 +162,9 @@ class OuterState:
     def _count_steps(self, headers: Collection[Header]) -> None:
         self.trained_to = max(self.trained_to, *(each.trained_to for each in headers))
         self.idle_steps = max(self.idle_steps, *(each.idle_steps for each in headers))
-        self.stopped_at = self.trained_to if any(each.draining for each in headers) else 0
+        all_rest = {each.rests for each in headers if not each.hung} == {True}
+        has_stopped = all_rest or any(each.draining for each in headers)
+        self.stopped_at = self.trained_to if has_stopped else 0
 
     def _due(self, headers: Mapping[str, Header]) -> int:
         """How many of the step's syncs some trainer has reached."""

@@ -106,3 +106,45 @@ def test_without_a_sampler_a_drain_waits_for_the_work_of_a_busy_trainer(configs,
             ended.set()
 
     assert together(configs, [job.replica for job in jobs], loop)[0] == (not has_work)
+
+
+def dealt(scheme, samples, **options):
+    return Job(scheme, sampler=swarmfill.Sampler(samples, inner_steps=8, **options))
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_the_commits_after_the_end_of_the_data_are_no_steps(configs, scheme, tmp_path):
+    job = dealt(scheme, 20)
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(20)):
+            job.step(worker)
+        assert (worker.step, job.scheduler.last_epoch) == (20, 20)
+        path = worker.save(tmp_path / "saved")
+    assert dealt(scheme, 20, epochs=2).resumes_at(configs[0], path) == 20
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_a_loop_that_goes_by_steps_still_ends_if_its_data_ends_first(configs, scheme):
+    job, steps = dealt(scheme, 20), []
+    with job.replica.found(configs[0]) as worker:
+        while worker.step < 40 and len(steps) < 1000:
+            has_batch = job.replica.sampler.batch(worker.rank, worker.size)
+            steps.append((job.step(worker) if has_batch else worker.commit()).step)
+    assert steps == sorted(steps) and steps[-1] == 40
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_nor_are_those_of_a_group_whose_last_batches_have_to_wait(configs, scheme):
+    jobs = [dealt(scheme, 24), dealt(scheme, 24)]
+    pool = jobs[0].replica.sampler.open_pool()
+    pool.put(span.noting(due=150) for span in pool.take(4))
+    pool.commit()
+
+    def loop(index, worker):
+        steps = []
+        for _ in worker.batches(range(24)):
+            steps += worker.step, jobs[index].step(worker).step
+        return [*steps, worker.step]
+
+    for steps in together(configs, [job.replica for job in jobs], loop):
+        assert steps == sorted(steps) and 12 <= steps[-1] < 100

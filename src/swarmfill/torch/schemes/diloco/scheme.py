@@ -134,7 +134,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """The round whose masters the model was last given."""
         self._missed: list[torch.Tensor] = []
         """With no sampler, the masters from which a trainer began whose round ended without it."""
-        self._done = self._used = self._moves = self._group_step = 0
+        self._done = self._taken = self._used = self._moves = self._group_step = 0
         self._length = inner_steps
         self._excuse, self._excuses = Excuse(), Excuses()
         self._weight = self._losses = self._losses_weight = 0.0
@@ -289,7 +289,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
     ) -> None:
         tally = self._tally
         steps = length(tally.steps, self._inner_steps)
-        if any(each.draining for each in answers.values()):
+        if any(each.draining for each in answers.values()) or self._has_run_dry(answers):
             steps = max(each.taken for each in answers.values())
         self._tally = _Tally(tally.rounds + 1, tally.steps + steps)
         unsent = any(each.pending and not each.claim.offer for each in answers.values())
@@ -323,6 +323,13 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
         if self._sync_thread:
             self._sync_thread.ended(update.contributors, applied, screening)
+
+    def _has_run_dry(self, answers: Mapping[str, Answer]) -> bool:
+        """After the end rounds count in full, or a loop that goes by steps would never end."""
+        if not (self.sampler and self._lender) or self.sampler.done:
+            return False
+        resting = {name for name, answer in answers.items() if answer.resting}
+        return bool(resting) and resting.issuperset(self._lender.holders)
 
     def _keep_missed_work(self, judged: set[str]) -> None:
         """No sampler would deal those steps again, so they go out with the trainer's next round."""
@@ -419,15 +426,17 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._inner.zero_grad()
         self.state.keep_seeded()
         self._done, self._held = self._done + 1, None
+        counts = not draining and (self._finished or not resting)
+        self._taken += counts
         left = 0 if draining or self._borrower.full else self._length - self._done
 
         def offer() -> Offer:
-            return self._offer()._replace(taken=self._done - draining, draining=draining)
+            return self._offer()._replace(taken=self._taken, draining=draining)
 
         if end := thread.reach(left, resting, offer):
             reloaded = self._next_round(thread)
             return Commit(self._step, used and end.used, end.contributors, reloaded)
-        self._step, self._share = self._step + 1, thread.share
+        self._step, self._share = self._step + counts, thread.share
         self._wind(self._step)
         return Commit(self._step, used, (), False)
 
@@ -465,7 +474,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             if end.renew:
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, thread.share, round.finished
-            self._done, self._excuse, self._failed = 0, Excuse(), False
+            self._done, self._taken, self._excuse, self._failed = 0, 0, Excuse(), False
             self._length = length(round.steps, self._inner_steps)
             self._losses = self._losses_weight = 0.0
             if not kept:

@@ -176,7 +176,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         """Since when every worker that was heard has had nothing left to send."""
         self._syncs = self._commits = self._trained_to = 0
         self._idle_steps = 0
-        """How many of the commits in `_step` were a drain's, which the program does not count."""
+        """How many of the commits in `_step` came while nobody trained. They are no steps."""
+        self._shown = 0
+        """The program's step. While this trainer has no batch, it moves only with the others'."""
         self._waited_s = self._round_began = 0.0
         self._work, self._excuses = [Work()] * schedule.parts, Excuses()
         self._copied: set[int] = set()
@@ -357,10 +359,13 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             news = self._merge(self._sync_thread)
             self._resume(self._sync_thread)
             return Commit(self.step_of(core), False, (), news.reloaded)
-        return self._finish_step(self._sync_thread, Header(), False, not self._borrower.step())
+        resting = not self._borrower.step()
+        # After the end they count again, or a loop that goes by steps would never end.
+        header = Header(rests=resting and not self._finished)
+        return self._finish_step(self._sync_thread, header, False, resting)
 
     def step_of(self, core: api.Worker) -> int:
-        return self._step - self._idle_steps
+        return self._step if self.gave_up else self._shown
 
     def _drain_step(self, thread: StreamingSyncThread) -> tuple[Commit, bool]:
         """A busy trainer's unsent work is waited for, unless a sampler will deal it again."""
@@ -402,7 +407,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _begin(self, thread: StreamingSyncThread) -> None:
         """A joiner does not wait for its lease here, but when it first finds no batch."""
-        self._step = self._trained_to = self._idle_steps = 0
+        self._step = self._trained_to = self._idle_steps = self._shown = 0
         if self._core.report is None:
             thread.await_lease()
         self._merge(thread)
@@ -419,14 +424,18 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     ) -> Commit:
         self._inner.zero_grad()
         self._step, self._commits = self._step + 1, self._commits + 1
+        self._shown += not (header.rests or header.draining)
         if ends_round := self._commits % self._schedule.inner_steps == 0:
             self._report_waits()
         if (ends_round and not resting) or header.spoiled:
             self._mend(thread, not header.spoiled)
         self.state.keep_seeded()
-        before = self._merge(thread, header.draining)
+        before = self._merge(thread, header)
         pending, report = any(work.steps for work in self._work), self._report()
-        header = header._replace(trained_to=self._trained_to, idle_steps=self._idle_steps)
+        # The group's step goes by its syncs, which this trainer's idle commits are ahead of.
+        synced = self._schedule.step_after(self._syncs) - (self._shown if header.rests else 0)
+        idle_steps = min(self._idle_steps, synced)
+        header = header._replace(trained_to=self._trained_to, idle_steps=idle_steps)
         thread.tell(header._replace(pending=pending, report=report), resting, self._work)
         if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
             self._stage(thread)
@@ -434,7 +443,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         thread.await_lease()
         self._waited_s += 0.0 if resting else waited_s
         thread.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
-        after = self._merge(thread, header.draining)
+        after = self._merge(thread, header)
         self._resume(thread)
         last = after.last or before.last
         contributors = last.contributors if last else ()
@@ -477,12 +486,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 if thread.stage(sync, Staged(copy, work, self._borrower.reached, moves)):
                     self._work[part] = Work()
 
-    def _merge(self, thread: StreamingSyncThread, draining: bool = False) -> News:
+    def _merge(self, thread: StreamingSyncThread, header: Header | None = None) -> News:
         news = thread.collect()
         schedule = self._schedule
         if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
             # The group has gone back, as to the state of a recovery.
-            self._step = self._trained_to = self._idle_steps = 0
+            self._step = self._trained_to = self._idle_steps = self._shown = 0
         if self._outdated:
             self._take_load()
         else:
@@ -508,16 +517,19 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._syncs, self._share = news.syncs, thread.share
         self._finished |= news.finished
         self._step = max(self._step, self._schedule.step_after(news.syncs))
-        self._count_idle_steps(draining)
+        self._count_idle_steps(header or Header())
         return news
 
-    def _count_idle_steps(self, draining: bool) -> None:
-        """In a drain, the program's step stays at the last that anybody trained."""
+    def _count_idle_steps(self, header: Header) -> None:
+        """While nobody trains, the program's step stays at the last that anybody trained."""
         synced = self._synced
-        if draining or (synced.stopped_at and not self._trained_to):
-            self._idle_steps = self._step - max(self._trained_to, synced.trained_to)
-        elif not synced.stopped_at and synced.idle_steps > self._idle_steps:
-            self._idle_steps = min(synced.idle_steps, self._step - self._trained_to)
+        last = max(self._shown, synced.trained_to)
+        if header.draining or synced.stopped_at:
+            self._idle_steps = self._step - last
+        elif synced.idle_steps > self._idle_steps:
+            self._idle_steps = min(synced.idle_steps, self._step - self._shown)
+        counted = self._step - self._idle_steps
+        self._shown = min(counted, last) if header.rests else counted
 
     def _start_again(self, thread: StreamingSyncThread) -> None:
         thread.cancel(self._report())
