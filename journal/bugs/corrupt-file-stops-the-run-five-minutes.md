@@ -31,5 +31,14 @@ worker, steps of 0.06 s, batches of 8, and a tenth of the samples ruined. Each g
 A worker waits only if several of 64 random samples fail, so the stretch is some hundredths of the data. If it fits under a cap, the run is short, and waits at its end. With no cap, an outage
 puts the whole epoch in the replicated state. It also needs a new kind of note, and a clock that all workers agree on. It was not kept.
 
+**Tried again, in the product.** While other samples loaded, the loader put a failing batch aside unblamed, with no cap, and kept the five minutes on its own clock. The run was the one of 48,000 samples.
+
+| the file | as today | going on |
+| --- | --- | --- |
+| is ruined | The epoch takes 735 s, with a wait of 303. | 434 s, with no wait. |
+| is away for four minutes, in a run of 6,000 steps | 6,000 steps train. | 4,841 steps train. |
+
+Each batch that is passed over takes a step of the group, and the two cases look alike until the file is back. So going on saves the first case time, and costs the second a fifth of its training. It was not kept.
+
 **Test.** `tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
 and, as an expected failure, `tests/known/test_outages.py`.

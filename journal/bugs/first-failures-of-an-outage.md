@@ -12,6 +12,7 @@ Subject: Training. Rank 2. Fixed.
 Giving the samples up and retrying them alone was the first idea. One that came back would be a batch of one, on which BatchNorm raises, and `skipped` would have to fall.
 
 **Cost.** `skipped` counts an unreadable sample later, and the rest of its batch is trained on later. The sampler's state gains `aside`, and older states open.
+A run that stops by steps within the epoch has trained on other batches in its place, as with any batch that it did not reach. Its checkpoint still has the batch.
 An outage that lasts through that last try [has its own entry](outage-at-an-epochs-end.md).
 
-**Test.** `tests/torch/data/test_outages.py::test_an_outage_that_is_too_small_to_be_seen_costs_no_sample`
+**Test.** `tests/torch/data/test_outages.py::test_an_outage_that_is_too_small_to_be_seen_costs_no_sample` and `test_a_run_that_stops_by_steps_loses_nothing_to_a_batch_that_is_aside`

@@ -9,6 +9,7 @@ from swarmfill import Sampler, restore
 from swarmfill.data.outages import Usual
 from swarmfill.torch import Replica
 from swarmfill.torch.data import loader
+from tests.data.updates import restored
 from tests.torch.data.storage import Forgiving, Storage, skipped_in_the_end, train, without_nones
 from tests.torch.support import together
 
@@ -148,3 +149,13 @@ def test_a_restored_program_may_begin_to_filter_with_no_wait(monkeypatch, config
     storage.ruined = range(0, len(storage), 30)
     train(restored.sampler, storage, 30, collate_fn=without_nones)
     assert not storage.waited_s
+
+
+def test_a_run_that_stops_by_steps_loses_nothing_to_a_batch_that_is_aside(monkeypatch):
+    storage, sampler = Storage(monkeypatch), Sampler(200_000, 8, shuffle=False)
+    storage.ruined = [803]
+    train(sampler, storage, 150)
+    assert sampler.state["next"] == 149 * 8  # Only its two tries have trained on nothing.
+    sampler = restored(sampler.state_dict(), Sampler(200_000, 8, shuffle=False))
+    assert [span.start for span in sampler.returned()] == [800]
+    assert skipped_in_the_end(sampler, train(sampler, storage, 1)) == 1
