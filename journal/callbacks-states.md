@@ -23,7 +23,7 @@ The sections after this one describe the design before it, which left two wrong 
 Both came from treating lateness as ordinary. A slow save made its writer late, so a late worker could not be overwritten, and a long fetch made a joiner late again.
 
 Now a trainer with such a state asks its sidecar for a deadline of 600 s, which is DDP's default under NCCL. Only a fault then makes a worker miss a step, and that worker does what a joiner does.
-The price is that a hung trainer beside a live sidecar stops such a group for 10 minutes instead of 2.4 s.
+The price is that a trainer that hangs in its hooks stops such a group for 10 minutes instead of 2.4 s, and [one that hangs in a step](bugs/hung-trainer-stops-shared-callbacks.md) for 30 s.
 
 - Small states are still told with each commit. To fetch them too would have been one mechanism fewer, but they would be lost to a worker that wakes after the run's end, or whose only companion is behind NAT.
 - A late worker keeps an entry only if the teller's was the same before and after the missed steps. The rule by entry that [failed before](bugs/callbacks-miss-steps-sat-out.md) kept what differed between the workers. This one takes both a sum and its count, since both changed.

@@ -42,3 +42,6 @@ The tool has loaded the scheduler before the group sees it, so the program's own
 | **Save 36 points of the curve, and compute them again** | A function may change for another reason while the length is loaded. If the moved schedule would then run out early, the resume is refused. |
 
 The first version had only evenly spaced points, and so [missed a short cooldown](bugs/short-cooldown-is-lost-at-a-resume.md).
+
+A `Trainer` was once seen to end at a small rate, and not at 0, after such a resume. That needs no resume: with 2.5 epochs of 13 steps, the schedule has 33 steps and the data ends at 32.5.
+The last step has the schedule's last rate, as under `Trainer` alone. Only the move to 0 after it is left out, and no step of the run uses that.

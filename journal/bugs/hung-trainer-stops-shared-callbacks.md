@@ -1,13 +1,16 @@
-# With shared callback state, one hung trainer stops the group for ten minutes
+# With shared callback state, a trainer that hung in a step stopped the group for ten minutes
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** A model that compared the manual's pages.
 
-**How it shows.** The group waits 600 s for such a trainer, where it waits about three steps for any other.
+**How it showed.** The group waited 600 s for such a trainer, where it waits about three steps for any other.
 
-**Cause.** [The group waits on purpose](../callbacks-states.md#the-group-waits-and-whoever-missed-a-step-is-a-joiner). A slow save looks like a hang, and a worker that misses steps for one may lose what only it has noted.
+**Cause.** [The group waits on purpose](../callbacks-states.md#the-group-waits-and-whoever-missed-a-step-is-a-joiner), since a slow save looks like a hang. It did so wherever the trainer was.
 
-**Tried.** Nothing since that design. A worker that has missed steps already takes another's states, so a shorter wait needs a way to tell a slow hook from a hung one.
+**Fix.** The connectors know when a trainer loads a batch, runs a forward or backward pass, or waits for its device. There the group waits 30 s, or three of its steps if that is longer. A trainer that wakes takes another's states, as before.
+The usual 2.4 s would make lateness ordinary again, and each time a large state would be fetched. A first step may compile, and keeps the long wait, as do [the program's own hooks](hung-hook-stops-shared-callbacks.md).
 
-**Test.** `tests/known/test_connectors.py::test_a_group_with_shared_callback_state_goes_on_without_a_hung_trainer`
+**Cost.** Such a trainer sends its sidecar two small messages around each of those phases. One that stalls there for over 30 s now misses steps, and so loses what it alone had noted in a large state.
+
+**Test.** `tests/torch/integrations/test_hangs.py`

@@ -1,19 +1,17 @@
 """Open bugs in restores and the connectors."""
 
 import time
-from types import SimpleNamespace
 
 import pytest
 import torch
 
 from swarmfill import ConfigError
 from swarmfill.torch.integrations.accelerate_states import SaveStateHooks
-from swarmfill.torch.integrations.averaging import Averaging
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.integrations.pairs import tell, told
 from tests.torch.integrations.pairs import together as together
-from tests.torch.integrations.programs import Averaged, Loop, Steps, fit, gated
+from tests.torch.integrations.programs import Loop, Steps, fit
 from tests.torch.integrations.programs import group as group
 from tests.torch.integrations.tools import DATA
 from tests.torch.integrations.tools import alone as alone
@@ -25,7 +23,7 @@ def known(entry, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{entry}.md")
 
 
-@known("hung-trainer-stops-shared-callbacks")
+@known("hung-hook-stops-shared-callbacks")
 def test_a_group_with_shared_callback_state_goes_on_without_a_hung_trainer(together):
     def work(group, index):
         def turn(loop, batch):
@@ -69,18 +67,6 @@ def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
 
     data = Data()
     assert fit(group(), loader=Timed(DATA, 2, collate_fn=data.collate)).seen
-
-
-@known("own-averaging-hook-refuses-joiners", ConfigError)
-def test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined(group):
-    (joiner := group()).founds = False
-    own = gated(Averaged, "on_train_epoch_end", 0)()
-    assert Averaging(SimpleNamespace(lightning_module=None, callbacks=[own]), joiner).options()
-
-
-@known("validation-sees-the-epochs-own-update")
-def test_an_average_over_epochs_is_validated_before_its_update_as_under_lightning(group):
-    assert fit(group(), callback=Averaged).seen == fit(None, callback=Averaged).seen
 
 
 @known("own-count-in-a-folders-name")

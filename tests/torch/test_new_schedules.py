@@ -83,10 +83,10 @@ def test_a_new_rate_or_length_applies_as_if_from_the_start(kind):
                 )
 
 
-def planned(model, kind, size, loaded=None):
+def planned(model, kind, size, loaded=None, samples=72):
     """A tool's run of 3 epochs of 24 samples, in which one worker takes the batches of all."""
     optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.5)
-    model.scheduler = scheduler = SCHEDULERS[kind](optimizer, 0.01, 72 // size)
+    model.scheduler = scheduler = SCHEDULERS[kind](optimizer, 0.01, samples // size)
     if loaded:
         optimizer.load_state_dict(copy.deepcopy(loaded.optimizer.state_dict()))
         scheduler.load_state_dict(copy.deepcopy(loaded.model.scheduler.state_dict()))
@@ -99,21 +99,19 @@ def planned(model, kind, size, loaded=None):
     )
 
 
+@pytest.mark.parametrize("samples", [72, 36], ids=["as long as the run", "past its end"])
 @pytest.mark.parametrize(("old", "new"), [(3, 1), (1, 3)])
 @pytest.mark.parametrize("kind", sorted({*TAKEN} - PLATEAUS))
-def test_a_resume_with_another_size_follows_the_curve_of_one_of_the_sizes(kind, old, new):
+def test_a_resume_with_another_size_follows_the_curve_of_one_of_the_sizes(kind, old, new, samples):
+    make = functools.partial(Flat, planned, kind=kind, samples=samples)
     by_sample = [
-        [
-            rate
-            for rate in Flat(planned, kind=kind, size=size).rates(72 // size)
-            for _ in range(size)
-        ]
+        [rate for rate in make(size=size).rates(72 // size) for _ in range(size)]
         for size in (old, new)
     ]
-    first = Flat(planned, kind=kind, size=old)
+    first = make(size=old)
     for used in (3, 48, 72):
         first.train(used // old - first.step)
-        second = Flat(planned, kind=kind, size=new, loaded=first)
+        second = make(size=new, loaded=first)
         second.step, saved = first.step, (first.state.notes["paces"], first.training.save_curves())
         if kind == "a LambdaLR in phases":
             with pytest.raises(ConfigError, match="SequentialLR"):

@@ -171,7 +171,8 @@ class Accelerator(accelerate.Accelerator):
             )
         loss = loss * self.group.fraction(turn.at)
         self._loss, turn.backward = loss.detach() + (0 if self._loss is None else self._loss), True
-        super().backward(loss * self.gradient_accumulation_steps, **kwargs)
+        with self.group.stepping():
+            super().backward(loss * self.gradient_accumulation_steps, **kwargs)
 
     def clip_grad_norm_(self, parameters: Any, max_norm: float, norm_type: float = 2) -> Any:
         """Gives this worker's norm. The group clips the mean."""

@@ -194,7 +194,7 @@ class Group:
         """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
         self._tell_tally()
         self._draw_apart()
-        while not self.share and (share := next(self._shares, None)) is not None:
+        while not self.share and (share := self._load_share()) is not None:
             if not share and self.worker.size > 1:  # `collate_fn` gave None, and others train on.
                 share = cast(PaddedWorker, self.worker).padding() or share
             self._is_padding = isinstance(share, Padding)
@@ -212,10 +212,17 @@ class Group:
         assert self.share is not None
         if weight is None:
             weight = sum(micro.samples for micro in self.share)
+        if isinstance(loss, torch.Tensor):
+            with self.stepping():  # A device that hangs shows it here.
+                loss = loss.item()
         if (unset := self._lockstep.is_unset) and not self._is_padding:
             self.replica.put_back(self.worker.core, faulty=False)
         with self._lockstep.committing():
             self._commit(None if self._is_padding or unset else loss, weight)
+
+    def stepping(self) -> contextlib.AbstractContextManager[None]:
+        """Around a forward or backward pass. The group waits less long for a hang in one."""
+        return self._lockstep.stepping() if self.running else contextlib.nullcontext()
 
     def draw_alike(self) -> None:
         """Gives the program its random generators back, until `next_share` is called."""
@@ -307,6 +314,10 @@ class Group:
     @property
     def stamp(self) -> Stamp:
         return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
+
+    def _load_share(self) -> Any:
+        with self.stepping():
+            return next(self._shares, None)
 
     def _commit(self, loss: torch.Tensor | float | None, weight: float) -> None:
         self._tell_tally()

@@ -145,7 +145,7 @@ class Strategy(SingleDeviceStrategy):
             saved=saved,
             tally=_tally_of(trainer),
             further=self._averaging.options(),
-            hooked=kept_by(trainer),
+            hooked=kept_by(trainer) + self._averaging.kept,
         )
         self._left_at = None
         self._averaging.take_over(self._require_end)
@@ -171,7 +171,12 @@ class Strategy(SingleDeviceStrategy):
         loss = closure_loss * (self._accumulate * self.group.fraction(self._at))
         self._loss = loss.detach() + (0 if self._loss is None else self._loss)
         self._backward_at = self._at
-        return super().backward(loss, *args, **kwargs)
+        with self.group.stepping():
+            return super().backward(loss, *args, **kwargs)
+
+    def training_step(self, *args: Any, **kwargs: Any) -> Any:
+        with self.group.stepping():
+            return super().training_step(*args, **kwargs)
 
     def optimizer_step(self, optimizer: Any, closure: Callable[[], Any], **_: Any) -> Any:
         trainer, result = self._trainer, closure()

@@ -11,6 +11,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 import logging
+import time
 from collections.abc import Iterator
 
 from swarmfill.errors import JoinRefused
@@ -26,6 +27,8 @@ log = logging.getLogger(__name__)
 
 PATIENCE_S = 600.0
 """How long the group waits for a live trainer. It is DDP's default timeout under NCCL."""
+_STEP_PATIENCE_S = 30.0
+"""How long it waits for one that loads a batch or computes on it, unless all are so slow."""
 _TELLERS, _TRIES = 3, 4
 _STALE = "stale"
 """Takes the place of a reason that has been reported. A joiner takes such a state as it is."""
@@ -56,6 +59,7 @@ class Lockstep:
         self._sources: list[str] = []
         self._unstepped: tuple[int, States, bytes] | None = None
         """The step, and the small and large states, at a commit that made no step."""
+        self._committed_at = 0.0
         self.loads = 0
         self.told_at = worker.step
         """The step in whose commit the states of the last load were told."""
@@ -90,6 +94,20 @@ class Lockstep:
         return self._joining and bool(self._missing)
 
     @contextlib.contextmanager
+    def stepping(self) -> Iterator[None]:
+        """Around a step's own work, which no save or evaluation holds up. The first may compile."""
+        if not self._has_committed:
+            yield
+            return
+        engine, spent_s = self._worker.core._engine, time.monotonic() - self._committed_at
+        engine.sidecar.tell(events.Patience(min(spent_s + _STEP_PATIENCE_S, PATIENCE_S)))
+        try:
+            yield
+        finally:
+            if not engine.closed:
+                engine.sidecar.tell(events.Patience(PATIENCE_S))
+
+    @contextlib.contextmanager
     def committing(self) -> Iterator[None]:
         """Around each commit that the program's loop makes."""
         if not self._hooked:
@@ -113,6 +131,7 @@ class Lockstep:
             yield
         finally:
             replica.telling_hooked, replica.answer = None, None
+        self._committed_at = time.monotonic()
         self._hooked.note_commit(states)
         self._has_committed |= worker.step > before
         if worker.step == before and worker.core.step > group_step and not self._joining:

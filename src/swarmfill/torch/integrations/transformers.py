@@ -143,8 +143,9 @@ class Trainer(Saving):
         if not inputs:
             return torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = 1 / self.group.fraction(self._at)
-        loss: torch.Tensor = step(model, inputs, *args, **kwargs)
-        self._at, self._loss = self._at + 1, self._loss + loss.item()
+        with self.group.stepping():
+            loss: torch.Tensor = step(model, inputs, *args, **kwargs)
+            self._at, self._loss = self._at + 1, self._loss + loss.item()
         return loss
 
     def log(self, logs: dict[str, float], *args: Any, **kwargs: Any) -> None:
