@@ -1,5 +1,6 @@
 """Open bugs in restores and the connectors."""
 
+import contextlib
 import time
 
 import pytest
@@ -11,7 +12,7 @@ from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.integrations.pairs import tell, told
 from tests.torch.integrations.pairs import together as together
-from tests.torch.integrations.programs import Loop, Steps, fit
+from tests.torch.integrations.programs import Averaged, Loop, Steps, fit, gated
 from tests.torch.integrations.programs import group as group
 from tests.torch.integrations.tools import DATA
 from tests.torch.integrations.tools import alone as alone
@@ -78,3 +79,12 @@ def test_the_name_for_a_joiners_hooks_has_the_loops_own_count(group):
 
     (loop := Loop(group())).run(turn, epochs=1)
     assert SaveStateHooks(loop.accelerator).state_dict()["naming"][0] == f"state_{loop.index - 1}"
+
+
+@known("larger-run-refuses-an-averages-own-updates")
+def test_a_hook_may_leave_out_an_update_of_its_average_in_a_larger_run(together):
+    def work(group, _):
+        with contextlib.suppress(ConfigError):
+            return fit(group(), callback=gated(Averaged, "on_train_epoch_end", 2)).global_step
+
+    assert together(work) == [9, 9]
