@@ -311,3 +311,10 @@ def test_with_room_for_two_a_killed_pulls_link_stops_no_pull(donor, whole_draft,
     limit(monkeypatch, whole_draft.parent, 2.5)
     donor.pull(3, noise(1))
     assert steps_in(whole_draft.parent)[-1] == 3
+
+
+def test_a_name_that_a_save_has_returned_outlasts_another_save_of_that_step(tmp_path):
+    save_seeded(file := tmp_path / "file", 1, 7)
+    returned = save_seeded(file, 1, 3, "holder", second_hand=True)
+    assert returned != file == save_seeded(file, 1, 8, "b") and returned.exists()
+    assert save_seeded(file, 2, 9) == file and not returned.exists()
