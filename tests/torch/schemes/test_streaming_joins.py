@@ -1,6 +1,8 @@
 """What a streaming worker's join asks of the members, and what a damaged member may give it."""
 
 import dataclasses
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -85,23 +87,31 @@ def flip(trainer):
     trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x4000
 
 
-MAY_BE_REFUSED = pytest.mark.xfail(
-    reason="journal/bugs/busy-damaged-donor-refuses-joins.md",
-    raises=swarmfill.JoinRefused,
-    strict=False,
-)
-
-
-@MAY_BE_REFUSED
-def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs):
+def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs, caplog):
+    """The trainers stay idle, unless the joiner has to wait for the founder's repair."""
     first, second, third = (Wide(seed) for seed in range(3))
-    with first.replica.found(configs[0]), second.replica.join(configs[1]):
+    has_joined = threading.Event()
+
+    def commit_if_awaited():
+        wait_for(lambda: has_joined.is_set() or "for a busy member" in caplog.text)
+        if is_awaited := not has_joined.is_set():
+            first.until(founder, lambda commit: commit.reloaded)
+        return is_awaited
+
+    with (
+        first.replica.found(configs[0]) as founder,
+        second.replica.join(configs[1]),
+        ThreadPoolExecutor(1) as threads,
+    ):
         flip(first)
+        committing = threads.submit(commit_if_awaited)
         with third.replica.join(configs[2]):
-            assert_equal_states(second, third)
+            has_joined.set()
+            assert not third.part(3).view(torch.int16)[1, 70_000] & 0x4000
+            if not committing.result():
+                assert_equal_states(second, third)
 
 
-@MAY_BE_REFUSED
 def test_nor_a_checkpoint(configs, tmp_path):
     first, second, restored = (Wide(seed) for seed in range(3))
     with first.replica.found(configs[0]), second.replica.join(configs[1]) as worker:

@@ -39,6 +39,7 @@ _STRUGGLING_S = 1.5
 class Failure(NamedTuple):
     reason: str
     hopeless: bool = False
+    is_too_old: bool = False
 
 
 class Follower:
@@ -347,4 +348,6 @@ class Follower:
         if shortfall := self.pace.overtaken(self._refused_at):
             self._give_up(shortfall)
         else:
-            self.failure = Failure(f"the updates after step {step} are no longer kept")
+            self.failure = Failure(
+                f"the updates after step {step} are no longer kept", is_too_old=True
+            )

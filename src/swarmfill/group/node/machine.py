@@ -641,7 +641,7 @@ class Node:
             if context.member:
                 self._repair(Failure(reason))
             else:
-                self._fall_behind(Failure(reason), self._donors())
+                self._fall_behind(Failure(reason, is_too_old=True), self._donors())
             return
         if delivery.tests_links and self._follower.has_kept_pace:
             delivery.tests_links = False
@@ -702,9 +702,8 @@ class Node:
         self._reset(())
         step = moved.first_step if moved and not self.succession.outvoted else None
         context.run = moved.run if moved else context.run
-        context.outputs.append(
-            events.Behind(failure.reason, context.run, sources, failure.hopeless, False, step)
-        )
+        known = failure.hopeless, False, step, failure.is_too_old
+        context.outputs.append(events.Behind(failure.reason, context.run, sources, *known))
 
     def _sweep(self) -> None:
         context = self.context

@@ -71,6 +71,10 @@ class RunReplaced(JoinRefused):
     """The run that was being loaded has stopped for good, and another goes on in its place."""
 
 
+class NotYet(JoinRefused):
+    """A member that must vouch for the state is alive, and can do so once its trainer goes on."""
+
+
 class Outline(NamedTuple):
     """One step's description and common state, as a donor sent them."""
 
@@ -232,6 +236,7 @@ class Join:
 
     def _refusal(self, what: str) -> JoinRefused:
         kind = JoinRefused if self.roster.found_run else NoRunFound
+        kind = NotYet if self.roster.awaits_a_trainer else kind
         return kind(self.roster.explain(what), self.changed)
 
     def _stage(self, ledger: Ledger, batch: int = 1) -> Planner:

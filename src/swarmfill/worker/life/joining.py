@@ -36,9 +36,9 @@ class Joining:
         """Makes this worker a verified member, or a verified learner if it is a standby."""
         life = self._life
         trouble: Reload | None = None
-        changed = False
+        changed, tries = False, 0
         life.enter(Phase.JOINING)
-        for _ in range(MAX_JOIN_PULLS):
+        while tries < MAX_JOIN_PULLS:
             try:
                 yield from self._pull_as_joiner(trouble)
                 yield from self.catch_up(admit=not standby)
@@ -47,6 +47,10 @@ class Joining:
                 return
             except JoinRefused as refusal:
                 changed |= refusal.state_changed or life.pulls > 0
+                if (yield from self._verifying.waits_out(refusal)):
+                    trouble = Reload(refusal.reason)
+                    yield from self.back_off()
+                    continue
                 if not isinstance(refusal, RunReplaced):
                     raise JoinRefused(refusal.reason, changed) from None
                 trouble, life.run, life.step = Reload(refusal.reason), None, 0
@@ -55,7 +59,9 @@ class Joining:
                 trouble = reload
                 if reload.hopeless:
                     break
+                life.step += reload.is_too_old  # A member that hangs would give that step again.
                 log.warning("Pulling the state again: %s.", reload)
+            tries += 1
         raise JoinRefused(str(trouble), state_changed=True)
 
     def _pull_as_joiner(self, trouble: Reload | None) -> Flow[None]:

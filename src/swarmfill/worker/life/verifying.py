@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import logging
+
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
+from swarmfill.transfer.fetch.join import NotYet
 from swarmfill.worker import effects
 from swarmfill.worker.life.auditing import UNHEARD, UNHEARD_STEPS, Auditing
 from swarmfill.worker.life.following import Following
 from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
 
+log = logging.getLogger(__package__)
+
 _WITNESSES, _WITNESS_S = 3, 10.0
 _SECOND_S = 3.0
 _ASK_AGAIN_S = 0.05
+_BUSY_S = 600.0
+"""How long in all a joiner waits for members whose trainers are busy."""
 
 
 class Verifying:
@@ -19,6 +26,17 @@ class Verifying:
         self._life = life
         self._auditing = auditing
         self._following = following
+        self._waiting_since: float | None = None
+
+    def waits_out(self, refusal: JoinRefused) -> Flow[bool]:
+        """Whether a joiner tries again, since the refusal ends when a member's trainer goes on."""
+        if not (self._life.is_joining and isinstance(refusal, NotYet)):
+            return False
+        now: float = yield effects.Clock()
+        if self._waiting_since is None:
+            self._waiting_since = now
+            log.warning("Waiting up to %.0f s for a busy member: %s.", _BUSY_S, refusal.reason)
+        return now < self._waiting_since + _BUSY_S
 
     def verify(self) -> Flow[None]:
         """Compares the trainer's own arrays with the members', since equal steps prove nothing."""
@@ -190,12 +208,13 @@ class Verifying:
             try:
                 step, roots = yield effects.Witness(life.step, count, life.sources)
                 return step, roots
-            except JoinRefused:
+            except JoinRefused as refusal:
                 life.news += yield effects.Receive(_ASK_AGAIN_S)  # It may have had nobody to ask.
                 yield from self._following.drain()
                 if life.is_needed or self._has_passed_an_audit:
                     return None
-                if (yield effects.Clock()) > give_up_at:
+                is_late = (yield effects.Clock()) > give_up_at
+                if is_late and not (yield from self.waits_out(refusal)):
                     raise
             if life.verification.disputes:
                 yield from self._await_audit_result()
