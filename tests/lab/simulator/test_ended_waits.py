@@ -1,7 +1,10 @@
 """A worker that is pulling hears that its run has been recovered, or has ended."""
 
+import pytest
+
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
+from swarmfill.worker import effects
 from tests.lab.simulator.rolling import rolling_group
 from tests.lab.simulator.staging import (
     flip,
@@ -92,3 +95,38 @@ def test_a_recovery_whose_origin_died_does_not_hold_up_the_next():
     )
     assert not world.recover(others)
     world.settle()
+
+
+@pytest.mark.parametrize("has_answer", [True, False])
+def test_a_joiner_stops_comparing_its_replay_once_the_run_is_recovered_from_it(has_answer):
+    """It was verified, paused and dropped, and asks a witness about a step that it never gets."""
+    take_steps(world := group("aaa"), 5)
+    joiner = world.join(Host("new"))
+    while not joiner.verified_at:
+        world.timeline.run(1e-4)
+    world.pause("new", 8)
+    perform, witnessed = joiner.pulls.perform, []
+
+    def lose_the_members(effect, done):
+        def kill():
+            for name in ("w0", "w1", "w2"):
+                world.kill(name)
+
+        if not isinstance(effect, effects.Witness) or witnessed:
+            return perform(effect, done)
+        witnessed.append(effect)
+        if not has_answer:
+            kill()
+            world.timeline.later(5, world.recover, [joiner])
+            return perform(effect, done)
+
+        def answered(answer):
+            kill()
+            world.timeline.later(5, world.recover, [joiner])
+            done((answer[0] + 5, answer[1]))
+
+        return perform(effect, answered)
+
+    joiner.pulls.perform = lose_the_members
+    world.timeline.run(30)
+    assert witnessed and world.checker.recoveries == 1 and joiner.training

@@ -699,10 +699,11 @@ class Node:
         self, failure: Failure, sources: tuple[str, ...], moved: Moved | None = None
     ) -> None:
         context = self.context
+        least_step = self._delivery.step + 1 if self._delivery and failure.is_too_old else 0
         self._reset(())
         step = moved.first_step if moved and not self.succession.outvoted else None
         context.run = moved.run if moved else context.run
-        known = failure.hopeless, False, step, failure.is_too_old
+        known = failure.hopeless, False, step, least_step
         context.outputs.append(events.Behind(failure.reason, context.run, sources, *known))
 
     def _sweep(self) -> None:

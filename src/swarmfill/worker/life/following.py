@@ -36,7 +36,9 @@ class Following:
                 raise JoinRefused(life.stalled or f"the group was silent for {patience_s:.0f} s")
 
     def reach(self, step: int) -> Flow[None]:
-        yield from self.until(lambda: self._life.step >= step, PATIENCE_S)
+        """It ends sooner if the run is recovered from this worker, which then has no such step."""
+        life, run = self._life, self._life.run
+        yield from self.until(lambda: life.step >= step or life.run != run, PATIENCE_S)
 
     def take_up_to_update(self) -> Flow[None]:
         life = self._life

@@ -59,7 +59,7 @@ class Joining:
                 trouble = reload
                 if reload.hopeless:
                     break
-                life.step += reload.is_too_old  # A member that hangs would give that step again.
+                life.step = max(life.step, reload.least_step)  # A donor that hangs stays behind.
                 log.warning("Pulling the state again: %s.", reload)
             tries += 1
         raise JoinRefused(str(trouble), state_changed=True)

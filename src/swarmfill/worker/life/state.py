@@ -44,7 +44,7 @@ class Reload(Exception):
         self.shared = False
         """Whether the proven member that this worker had copied was outvoted too."""
         self.hopeless = bool(behind and behind.hopeless)
-        self.is_too_old = bool(behind and behind.is_too_old)
+        self.least_step = behind.least_step if behind else 0
         self.has_slow_links = bool(behind and behind.hopeless and behind.sources)
         self.salvageable = bool(behind and not behind.member)
         """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""

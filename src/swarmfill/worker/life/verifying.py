@@ -174,13 +174,15 @@ class Verifying:
         return bool((standing := self._life.latest_standing) and standing.sole_proven_member)
 
     def _compare_replay(self) -> Flow[None]:
-        life = self._life
+        life, run = self._life, self._life.run
         # One match is enough: it and this replay of a majority's snapshot are independent.
         for count in (1, _WITNESSES):
             if not (witnessed := (yield from self._fetch_roots(count))):
                 return
             step, roots = witnessed
             yield from self._following.reach(step)
+            if self._has_begun_another(run):
+                return
             if life.step == step and (yield from life.check.whole_root()) in roots:
                 life.verification.matched(step, life.has_trained)
                 return
@@ -201,7 +203,7 @@ class Verifying:
 
         The worker answers audits between tries, since its root may break a tie.
         """
-        life = self._life
+        life, run = self._life, self._life.run
         give_up_at = (yield effects.Clock()) + _WITNESS_S
         while True:
             yield from self._auditing.answer_audit()
@@ -211,7 +213,7 @@ class Verifying:
             except JoinRefused as refusal:
                 life.news += yield effects.Receive(_ASK_AGAIN_S)  # It may have had nobody to ask.
                 yield from self._following.drain()
-                if life.is_needed or self._has_passed_an_audit:
+                if life.is_needed or self._has_passed_an_audit or self._has_begun_another(run):
                     return None
                 is_late = (yield effects.Clock()) > give_up_at
                 if is_late and not (yield from self.waits_out(refusal)):
@@ -219,6 +221,10 @@ class Verifying:
             if life.verification.disputes:
                 yield from self._await_audit_result()
                 return None
+
+    def _has_begun_another(self, run: bytes | None) -> bool:
+        """Whether `run` has been recovered from this very copy, which then needs no witness."""
+        return self._life.is_verified and self._life.run != run
 
     @property
     def _has_passed_an_audit(self) -> bool:
