@@ -71,7 +71,7 @@ An allocation waits with the interpreter's lock held, so the sidecar frees nothi
 
 ## What is left
 
-An optimizer's step that finds no memory raises from `commit`, and so do plain DiLoCo's outer step and any allocation on a GPU. A thread that hashes or serves a
+An optimizer's step [waits in each of PyTorch's operations](bugs/optimizer-without-memory-ends-the-worker.md). Its other allocations raise from `commit`, and so does any on a GPU. A thread that hashes or serves a
 tensor that is not contiguous starts its OpenMP team at the first use.
 
 The trainer's process is the program's, so its allocator is left alone. The library waits for its buffers there, but a failure of

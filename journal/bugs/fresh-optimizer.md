@@ -7,8 +7,8 @@ Rprop's step sizes, and it set Lookahead's slow weights to 0. The optimizer with
 all.
 
 `torch/schemes/local/optimizer.py` records what each layer's state was when the adapter was built, which is mostly nothing or one value for each
-tensor, and puts that back. A deep copy would have doubled Adagrad's memory. A third party's optimizer that had already stepped by then is
-still zeroed, since its first state is not known.
+tensor, and puts that back. A deep copy would have doubled Adagrad's memory. A third party's optimizer that had already stepped by then has
+[an entry of its own](reset-zeroes-a-used-optimizer.md).
 
 The first version reset only those numbers in the groups that a trial's first step changed, and so left Prodigy's `d`. It now resets all that a real step has changed.
 

@@ -8,6 +8,14 @@ Subject: Training. Rank 4. Open.
 
 **Cause.** No level of a quantized block is zero.
 
-**Not tried.** A level for zero would leave three levels at 2 bits, and changes the format of every offer and sum.
+**Tried.** A quantizer with a level for zero, and so one level fewer, was built outside the product. It kept masked values at exactly 0. These are the held-out losses of `benchmarks/curves` for two seeds,
+with eight replicas in four regions, 1,000 steps of 64 sequences, rounds of 25, and sums rounded at random.
+
+| bits | today | with a level for zero |
+| --- | --- | --- |
+| 4 | 1.955, 1.958 | 1.947, 1.959 |
+| 2 | 1.979, 1.993 | 2.109, 2.121 |
+
+At 2 bits it loses. At 4 bits it would work, but [the rows' format](../../docs/reference.md) is public, and a program that encodes its own would get wrong sums in silence. So it needs a reduction of its own, in the native passes too. That is not built.
 
 **Test.** `tests/known/test_training.py`

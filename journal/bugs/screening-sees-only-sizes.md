@@ -13,7 +13,7 @@ Without a sampler, a sound offer over that size is clipped, and the rest of it i
 
 | case | its twin |
 | --- | --- |
-| A mistyped rate, also a majority's | The same rate, meant. Inner optimizers may differ, and a run changes its rate by restarting its workers in turn. A declared rate is the same in both. |
+| A mistyped rate, also [a majority's](low-majority-holds-back-the-sound.md), or a lone replacement's that is higher than the run's last | The same rate, meant. Inner optimizers may differ, and a run changes its rate by restarting its workers in turn. A declared rate is the same in both. |
 | A flipped live weight | The program's own write through `.data`. |
 | A fault without a sampler, or a second one [on the batch that is being checked](held-batch-excuses-another-spike.md) | A rare sample with that gradient. A lone worker has nobody to outweigh it, so there the offer counts. |
 | A wild worker that makes a run's first offers while the others' first steps take over 10 s | A sound one beside trainers that hang, which must not stop the run. |

@@ -25,6 +25,6 @@ one of a worker with 100. With a sampler, the weight is now the steps' mean.
 Costs. Each leave, death or restore has up to a round of that worker's batches computed again. A paused trainer's host holds up to one copy
 of the synced weights. A slow worker now makes the group's step shorter, in proportion to the samples that it lacks. `sampler.epoch` rises
 up to a round later. The header of a sync and the sampler's state have new fields, and older states open. The rounding error of a worker's
-last offers is still lost when it goes.
+last offers is [still lost when it goes](last-offers-rounding-error-is-lost.md).
 
 Tests: `tests/data/test_carrying.py`, and `tests/torch/schemes/test_streaming_sampler.py`, which reads each sample back from the synced weights.

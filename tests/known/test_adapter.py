@@ -1,6 +1,5 @@
 """Open bugs and limits of `Replica` and its ranks."""
 
-import contextlib
 import subprocess
 import sys
 
@@ -9,7 +8,6 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, Sampler
-from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import Replica, StreamingDiLoCo
 from tests.torch import optimizers
 from tests.torch.conftest import configs as configs
@@ -40,25 +38,6 @@ def test_ranks_with_unequal_shares_count_each_sample_alike(lab):
     assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 3)
 
 
-def is_a_late_wrapper_refused(config):
-    model = torch.nn.Linear(3, 1)
-    if torch.distributed.get_rank():
-        DistributedDataParallel(model)
-        return None
-    with StreamingDiLoCo(model, torch.optim.SGD(model.parameters())).found(config) as worker:
-        wrapper = DistributedDataParallel(model)
-        with contextlib.suppress(UnsupportedValue), wrapper.no_sync():
-            wrapper(torch.ones(3)).backward()
-            worker.commit()
-            return False
-    return True
-
-
-@known("late-ddp-wrapper-is-not-seen")
-def test_a_wrapper_that_is_made_inside_the_run_is_refused(lab):
-    assert lab.run(2, is_a_late_wrapper_refused, lab.config("a"))[0]
-
-
 @known("data-write-on-every-worker-is-not-refused", pytest.fail.Exception)
 def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
     model, teacher = torch.nn.Linear(3, 1), torch.nn.Linear(3, 1)
@@ -80,7 +59,7 @@ def test_frozen_rows_that_are_swapped_during_a_sync_are_seen():
     assert capture.swapped() or capture.watch()()
 
 
-@known("optimizer-without-memory-ends-the-worker", MemoryError)
+@known("some-shortages-in-a-step-end-the-worker", MemoryError)
 def test_a_worker_outlives_a_step_that_finds_no_memory_once(configs):
     def fail_once(*_):
         hook.remove()

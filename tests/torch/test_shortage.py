@@ -68,6 +68,45 @@ with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0
     resource.setrlimit(resource.RLIMIT_AS, usual)
 """
 
+SHORT_STEP = """
+import functools, logging, mmap, resource, sys
+import torch
+import swarmfill, swarmfill.torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+class Lift(logging.Handler):
+    def emit(self, record):
+        resource.setrlimit(resource.RLIMIT_AS, usual)
+        waits.append(record)
+
+def squeeze(optimizer, *_):
+    if isinstance(optimizer, torch.optim.AdamW) and optimizer.state:
+        used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+        resource.setrlimit(resource.RLIMIT_AS, (used + (32 << 20), usual[1]))
+
+def train():
+    model = torch.nn.ParameterList([torch.ones(64), torch.ones(1 << 24)])
+    options = {} if sys.argv[2] == "Replica" else {"inner_steps": 1}
+    kind = functools.partial(torch.optim.AdamW, lr=0.1)
+    if sys.argv[2] == "DiLoCo":
+        kind, options["outer"] = torch.optim.SGD, kind
+    replica = getattr(swarmfill.torch, sys.argv[2])(model, kind(model.parameters()), **options)
+    with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0")) as worker:
+        while worker.step < 3:
+            for param in model:
+                param.grad = torch.ones_like(param)
+            worker.commit()
+    return torch.cat(list(model))
+
+torch.set_num_threads(1)
+waits, usual = [], (1 << 40, resource.getrlimit(resource.RLIMIT_AS)[1])
+expected = train()
+resource.setrlimit(resource.RLIMIT_AS, usual)
+logging.getLogger("swarmfill.shortage").addHandler(Lift())
+register_optimizer_step_pre_hook(squeeze)
+assert torch.equal(train(), expected) and waits
+"""
+
 
 @pytest.mark.timeout(180)
 @pytest.mark.parametrize("kind", ["DiLoCo", "StreamingDiLoCo"])
@@ -84,6 +123,16 @@ def test_syncs_need_no_new_thread(tmp_path, kind):
 def test_a_streaming_sync_waits_for_memory(tmp_path):
     """glibc maps every buffer anew here, as it does those of a large model."""
     line = [sys.executable, "-c", LARGE_SYNCS, throwaway_run(tmp_path, ["a"])["a"]]
+    settings = os.environ | {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_THRESHOLD_": str(1 << 20)}
+    ended = subprocess.run(line, env=settings, capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.parametrize("kind", ["Replica", "DiLoCo", "StreamingDiLoCo"])
+def test_an_optimizer_waits_for_memory_in_the_middle_of_its_step(tmp_path, kind):
+    """By then it has stepped one parameter, and decayed the other."""
+    line = [sys.executable, "-c", SHORT_STEP, throwaway_run(tmp_path, ["a"])["a"], kind]
     settings = os.environ | {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_THRESHOLD_": str(1 << 20)}
     ended = subprocess.run(line, env=settings, capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr

@@ -43,7 +43,7 @@ class Reads:
     def usual(self) -> Usual:
         """It changes seldom, since standbys fetch it each time."""
         has_grown = self._count > self._usual.reads * _GROWTH and not self.are_suspicious
-        if has_grown or self._lasting_share > self._usual.lasting_share:
+        if has_grown or self._lasting_share != self._usual.lasting_share:
             self._usual = Usual(self._failures, self._count, self._lasting_share)
         return self._usual
 
@@ -80,6 +80,16 @@ class Reads:
     def failures_lasted(self, share: float) -> None:
         """This share has failed all through the longest wait, and so is the data's own fault."""
         self._lasting_share = max(self._lasting_share, share)
+        self._failed_at.clear()
+
+    @property
+    def reads_to_disprove(self) -> int:
+        """So many random reads with no failure show that the share which lasted has been mended."""
+        return math.ceil(2 * _SUDDEN / self._lasting_share) if self._lasting_share else 0
+
+    def failures_ended(self) -> None:
+        """The data has been mended, so its failures are no longer usual."""
+        self._failures, self._lasting_share = 0, 0.0
         self._failed_at.clear()
 
     def _evidence(self) -> list[float]:

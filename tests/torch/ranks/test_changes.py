@@ -16,7 +16,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import swarmfill
 from swarmfill.errors import ConfigError, UnsupportedValue
-from swarmfill.torch import Replica, StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.torch.nodes import Job, whole
 
 WRAP = {"plain": lambda model: model, "fsdp": fully_shard, "ddp": DistributedDataParallel}
@@ -90,6 +90,26 @@ def wrapped_later(config):
 
 def test_a_wrapper_that_is_made_after_the_adapter_is_refused(lab):
     lab.run(2, wrapped_later, lab.config("a"))
+
+
+def wrapped_inside_the_run(config, scheme):
+    model, other = nn.Linear(3, 1), nn.Linear(3, 1)
+    if dist.get_rank():
+        _wrappers = [DistributedDataParallel(each) for each in (other, model)]
+        return
+    with scheme(model, torch.optim.SGD(model.parameters()), inner_steps=4).found(config) as worker:
+        _unrelated = DistributedDataParallel(other)
+        model(torch.ones(3)).backward()
+        assert worker.commit().used
+        with (wrapper := DistributedDataParallel(model)).no_sync():
+            wrapper(torch.ones(3)).backward()
+        with pytest.raises(UnsupportedValue, match="Hand over that wrapper"):
+            worker.commit()
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_so_is_one_that_is_made_inside_the_run(lab, scheme):
+    lab.run(2, wrapped_inside_the_run, lab.config("a"), scheme)
 
 
 def progress(config):

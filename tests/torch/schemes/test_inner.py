@@ -386,6 +386,35 @@ def test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference(
         assert not state["mean"].any() and not state["step"]
 
 
+def used_before(kind, gradient=1.0):
+    """A third party's optimizer that has taken a step, and its parameter."""
+    (param := nn.Parameter(torch.randn(8))).grad = torch.full((8,), gradient)
+    (optimizer := type("Own", (kind,), {})([param])).step()
+    return InnerOptimizer(optimizer, False, {}), param
+
+
+@pytest.mark.parametrize("kind", [torch.optim.Rprop, torch.optim.NAdam])
+def test_one_whose_state_does_not_begin_at_zero_steps_as_it_did_when_it_came(kind):
+    (inner, param), moves = used_before(kind), []
+    first = param.detach().clone()
+    for _ in range(3):
+        inner.step()
+        moves.append(param.detach() - first)
+        param.data.copy_(first)
+        inner.reset()
+    assert moves[0].all() and all(torch.equal(each, moves[0]) for each in moves)
+
+
+@pytest.mark.parametrize(
+    ("kind", "gradient"), [(torch.optim.Adam, 1.0), (torch.optim.RMSprop, math.nan)]
+)
+def test_adams_moments_and_a_state_that_came_spoiled_start_from_zero(kind, gradient):
+    inner, param = used_before(kind, gradient)
+    inner.step()
+    inner.reset()
+    assert not any(each.any() for each in inner.optimizer.state[param].values())
+
+
 @pytest.mark.parametrize("slow", ["MADGRAD", 200, 256, 257, 258, 300, 10_000])
 def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
     third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()

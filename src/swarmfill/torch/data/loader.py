@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 OUTAGE_S = 300.0
 """How long a data set that has been readable may be unreadable, before that is believed."""
+_RECHECK_S = 60.0
 _CONTROLS = 3
 _WITNESSES = 8
 """So many of the samples that failed are tried again, to see whether the storage is back."""
@@ -58,6 +59,8 @@ class Seen:
     reads: Reads = dataclasses.field(default_factory=Reads)
     in_ruins: bool = False
     """A whole wait has not helped, and no fresh batch has loaded since."""
+    rechecked_at: float = -math.inf
+    """When it last looked whether the failures that outlasted a wait are still there."""
 
     def turn_to(self, dataset: Any, donors: Usual) -> None:
         if dataset is not self.dataset:
@@ -110,6 +113,7 @@ class Loader:
             loaded = self._load_again(batch)
         elif not isinstance(loaded, Partial):
             self._seen.in_ruins = False
+            self._recheck_lasting_failures(batch)
         elif self._may_be_outage(batch, loaded.missing):
             loaded = self._load_again(batch, is_noted=True)
             self._probed_at = time.monotonic()
@@ -209,6 +213,17 @@ class Loader:
             if is_enough:
                 break
         return dict(zip(draws, fails, strict=False))
+
+    def _recheck_lasting_failures(self, batch: Batch) -> None:
+        """Joiners and checkpoints inherit their share, which would hide later outages for good."""
+        seen, length = self._seen, self._sampler.length
+        count = min(seen.reads.reads_to_disprove, _MOST_PROBES, length)
+        if count and time.monotonic() - seen.rechecked_at > _RECHECK_S:
+            draws = random.Random(batch.seed).sample(range(length), count)
+            collates = self._probe_of(batch, 0).collates
+            if not any(self._fails(Probe(batch.like([index]), collates)) for index in draws):
+                seen.reads.failures_ended()
+            seen.rechecked_at = time.monotonic()
 
     def _probe_of(self, batch: Batch, index: int) -> Probe:
         """A `collate_fn` may refuse a single sample, which says nothing about the storage."""

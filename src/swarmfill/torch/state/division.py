@@ -16,6 +16,7 @@ from swarmfill.state.layout import Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Places
 from swarmfill.torch.compat import catalog, stepping
+from swarmfill.torch.compat.patience import awaiting_memory
 from swarmfill.torch.state import buffers, separable
 from swarmfill.torch.state.average import Average
 from swarmfill.torch.state.components import Stateful
@@ -98,7 +99,8 @@ class Division:
         for optimizer in self._optimizers.values() if absent else ():
             separable.count_step(optimizer, set(map(id, absent)))
         try:
-            yield
+            with awaiting_memory():
+                yield
         except Exception as error:  # It runs the user's optimizer, which may raise anything.
             if not update.partial:
                 raise

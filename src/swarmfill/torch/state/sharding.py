@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill.errors import UnsupportedValue
@@ -124,8 +125,31 @@ def require_no_unseen_ddp(model: torch.nn.Module) -> None:
             raise UnsupportedValue(
                 "model",
                 "a DistributedDataParallel wraps it, whose other ranks would never get the group's "
-                "updates. Nothing was started. Hand over that wrapper, on every rank",
+                "updates. Nothing was changed. Hand over that wrapper, on every rank",
             )
+
+
+class WrapperWatch:
+    """Repeats `require_no_unseen_ddp`, but only once another wrapper has been made."""
+
+    _made = 0
+
+    def __init__(self) -> None:
+        self._seen = self._made
+
+    def check(self, model: torch.nn.Module) -> None:
+        if self._seen != (made := self._made):
+            require_no_unseen_ddp(model)
+            self._seen = made
+
+    @classmethod
+    def count(cls, parent: torch.nn.Module, name: str, child: object) -> None:
+        if isinstance(parent, DistributedDataParallel):
+            cls._made += 1
+
+
+# It stays, since a change to PyTorch's table of hooks fails any thread that is building a model.
+register_module_module_registration_hook(WrapperWatch.count)
 
 
 @contextlib.contextmanager

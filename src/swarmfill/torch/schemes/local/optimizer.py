@@ -13,6 +13,7 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch.compat import stepping
+from swarmfill.torch.compat.patience import awaiting_memory
 from swarmfill.torch.compat.wrappers import within
 from swarmfill.torch.schemes.local.attributes import Attributes
 from swarmfill.torch.schemes.local.checksum import Checksum
@@ -24,6 +25,7 @@ from swarmfill.torch.state.finite import all_finite
 from swarmfill.torch.state.sharding import local
 
 _KEPT_BY_SGD = frozenset({"momentum_buffer", "step"})
+_BEGIN_AT_ZERO = _KEPT_BY_SGD | {"exp_avg", "exp_avg_sq", "max_exp_avg_sq"}
 
 
 class _First:
@@ -93,6 +95,7 @@ class InnerOptimizer:
             for attributes in self._attributes:
                 watches.enter_context(attributes.watching_a_step())
             watches.enter_context(self.copies.watching_a_step())
+            watches.enter_context(awaiting_memory())
             self.optimizer.step()
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
@@ -129,7 +132,12 @@ class InnerOptimizer:
         return {key: group[key] for key in numbers if key not in self._left_out}
 
     def _first_states(self, layer: Any) -> dict[Any, Any]:
-        """Most make their state in their first step. Adagrad and Lookahead have it at once."""
+        """Most make their state in their first step. Adagrad and Lookahead have it at once.
+
+        A third party's that has stepped goes back to the state that it came with, since zeros may
+        not be its start. Adam's moments need no such copy. Nor does one with copies of the weights:
+        its sums may be measured from those, as MADGRAD's are, and must start again with them.
+        """
         states = (each for each in layer.state.values() if isinstance(each, dict))
         used = any(bool(torch.as_tensor(each.get("step", 0)).any()) for each in states)
         adagrad = isinstance(layer, torch.optim.Adagrad)
@@ -138,13 +146,27 @@ class InnerOptimizer:
         params = stepping.params_of(layer)
         copies = {each.data_ptr() for param in params for each in self.copies.following(param)}
 
+        is_foreign = not stepping.is_ours(layer)
+        zeroed = used and not (is_foreign and not copies and _needs_a_copy(layer))
+
         def first(leaf: Any) -> Any:
             if not torch.is_tensor(leaf):
-                return type(leaf)() if used and type(leaf) in (int, float) else copy.copy(leaf)
+                return type(leaf)() if zeroed and type(leaf) in (int, float) else copy.copy(leaf)
             own = local(leaf).data_ptr() not in copies
-            return _First(leaf, own and not used, own and used and not stepping.is_ours(layer))
+            return _First(leaf, own and not zeroed, own and zeroed and is_foreign)
 
         return {key: pytree.tree_map(first, state) for key, state in layer.state.items()}
+
+
+def _needs_a_copy(layer: Any) -> bool:
+    """Whether its state is sound, and holds more than Adam's."""
+
+    def tensors_in(values: list[Any]) -> list[torch.Tensor]:
+        return [local(each) for each in pytree.tree_leaves(values) if torch.is_tensor(each)]
+
+    states = [each if isinstance(each, dict) else {"": each} for each in layer.state.values()]
+    others = [value for each in states for key, value in each.items() if key not in _BEGIN_AT_ZERO]
+    return bool(tensors_in(others)) and all(map(_is_sound, tensors_in(states)))
 
 
 def _is_sound(rows: torch.Tensor) -> bool:

@@ -31,6 +31,7 @@ from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.scaling import may_be_overflow
+from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
 from swarmfill.updates.results import Commit
@@ -96,7 +97,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._core: api.Worker
         self._sync_thread: S | None = None
         self._peer: api.Worker | api.Standby | None = None
-        self._progress = Progress()
+        self._progress, self._wrappers = Progress(), WrapperWatch()
         self._joining = self._outdated = self._finished = False
         self._step = 0
         self._share = 0, 1
@@ -222,6 +223,8 @@ class LocalTraining(Scheme, Generic[S]):
 
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A loop that loads its own batches commits with no gradient when it was dealt none."""
+        if not self.team:
+            self._wrappers.check(self._model)
         assert self._sync_thread
         self._sync_thread.await_repair()
         idle = all(param.grad is None for param in self._inner.params.values())
