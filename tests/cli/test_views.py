@@ -1,6 +1,7 @@
 """`status` and `doctor` tell the operator what is so."""
 
 import asyncio
+import dataclasses
 import json
 import types
 
@@ -12,8 +13,11 @@ from swarmfill.cli import status
 from swarmfill.group.node.status import MemberStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link
-from swarmfill.ops import wire
+from swarmfill.ops import probe, wire
+from swarmfill.ops.diagnosis import Sample, diagnose
 from swarmfill.ops.probe import measure
+from swarmfill.ops.sampling import Sampling
+from tests.cli.site import eventually
 from tests.ops.runs import run as run
 
 
@@ -47,6 +51,53 @@ def test_doctor_leaves_out_a_member_on_its_own_host(run, monkeypatch, listed):
             Credentials.load(run.keys["operator"]), [a.address, b.address][:listed], 5, 1 << 20, 0
         )
     assert [each.name for each in measured.neighbors] == ["a"]
+
+
+@pytest.fixture
+def beside(run, monkeypatch):
+    """Member `a` is on this machine, and 100 times as fast as the link to `b`."""
+
+    def sample(credentials, members, *_):
+        return Sample(((1.0, 10**8 if "a" in members else 10**6),), 10**8, 0.0)
+
+    monkeypatch.setattr(Link, "is_local", property(lambda link: link.peer.name == "a"))
+    monkeypatch.setattr(probe, "_sample", sample)
+    with run.found("a") as a:
+        status = lambda: run.ask(a, wire.AskStatus(), wire.Status)  # noqa: E731
+        eventually(lambda: a.commit(np.ones(1000)) and status().trainer.get("update_bytes"))
+        with swarmfill.join({}, id, run.config("b", a)):
+            yield lambda: measure(Credentials.load(run.keys["operator"]), [a.address], 5, 1, 0)
+
+
+def test_doctor_counts_a_local_member_for_the_join_and_the_updates_but_not_the_links(beside):
+    said = diagnose(beside(), 10**8)
+    assert (said.transfer_s, said.gbps) == (1.0, 0.008) and said.update_bytes >= 4000
+
+
+def test_doctor_looks_past_the_local_members_for_a_link(beside, monkeypatch):
+    monkeypatch.setattr(probe, "DISCOVERED_DONORS", 1)
+    assert [each.name for each in beside().neighbors] == ["b"]
+
+
+def test_doctor_knows_its_host_by_the_address_that_debian_gives_its_name(run):
+    config = dataclasses.replace(run.config("a"), listen="127.0.1.1:0")
+    with swarmfill.found({}, id, config) as a:
+        assert asyncio.run(probe._path_to(a.address, Credentials.load(run.keys["operator"])))[1]
+
+
+def test_doctor_says_that_a_donor_was_lost_during_its_sample(site, monkeypatch):
+    def attach_once_b_is_dead(sampling):
+        if [*sampling._names] == ["b"]:
+            site.kill("b")
+        return attach(sampling)
+
+    site.issue(*"abc")
+    site.start("a")
+    site.start("b", "c", via="a")
+    attach = Sampling._attach
+    monkeypatch.setattr(Sampling, "_attach", attach_once_b_is_dead)
+    said = json.loads(site.run("doctor", "a", "b", "--json").stdout)
+    assert "lost during the sample" in said["failures"][site.addresses["b"]]
 
 
 def test_a_watch_tries_the_members_that_cannot_be_dialled_last(monkeypatch):

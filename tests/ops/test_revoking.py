@@ -7,6 +7,8 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import msgspec
@@ -146,6 +148,88 @@ def test_revoke_fails_for_a_member_that_is_dropped_before_it_has_confirmed(run, 
         silent_at = f"127.0.0.1:{silent.getsockname()[1]}"
         done = run.revoke_as_operator("thief", a)
     assert done.exit_code == 1 and f"c, at {silent_at}, has not confirmed" in done.stdout
+
+
+def test_a_moved_workers_old_address_is_remembered():
+    lost = Lost()
+    for address in "old:1", "new:1", "old:1", "new:1":
+        member = SimpleNamespace(name="a", address=address)
+        lost.note(SimpleNamespace(members=[member], learners=()), [])
+    assert lost.places() == (("a", "old:1"),)
+
+
+def test_revoke_names_a_moved_workers_old_self(run):
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)) as old:
+        eventually(lambda: run.ask(a, wire.AskStatus(), wire.Status).standbys)
+        with paused(old):
+            eventually(lambda: not run.ask(a, wire.AskStatus(), wire.Status).group.learners)
+            with swarmfill.standby({}, id, run.config("b", a)) as new:
+                eventually(lambda: run.ask(a, wire.AskStatus(), wire.Status).standbys)
+                done = run.revoke_as_operator("thief", a)
+                assert run.revoked_at(new) == ("thief",)
+    assert f"b, last at {old.address}, was lost earlier and is silent." in done.stdout
+
+
+def add_to_first_view(monkeypatch, **fields):
+    """One more member, which is dropped just after `revoke` has looked."""
+
+    async def with_member(*arguments):
+        seen = await look(*arguments)
+        address, status = next(iter(seen.items()))
+        member = msgspec.structs.replace(status.group.members[0], **fields)
+        group = msgspec.structs.replace(status.group, members=(*status.group.members, member))
+        return seen | {address: msgspec.structs.replace(status, group=group)}
+
+    look = revoking.look
+    monkeypatch.setattr(revoking, "look", with_member)
+    monkeypatch.setattr(revoking, "CONFIRM_S", 0)
+
+
+def test_a_namesake_does_not_confirm_for_a_silent_member(run, monkeypatch):
+    with run.found("a") as a, run.found("c") as c, socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        add_to_first_view(monkeypatch, name="c", address=address)
+        done = run.revoke_as_operator("thief", a, c)
+    assert done.exit_code == 1 and f"c, at {address}, has not confirmed" in done.stdout
+
+
+@pytest.mark.parametrize(
+    ("hidden", "words"), [(True, "c, at {}, has not confirmed"), (False, "hides them: c at {}.")]
+)
+def test_a_refused_connection_is_no_proof_of_death(run, monkeypatch, hidden, words):
+    add_to_first_view(monkeypatch, name="c", address=(address := free_address()), undialable=hidden)
+    with run.found("a") as a:
+        done = run.revoke_as_operator("thief", a)
+    assert done.exit_code == hidden and words.format(address) in done.stdout
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_revoke_succeeds_although_a_listed_member_that_has_confirmed_is_silent(run, host):
+    with socket.create_server(("127.0.0.1", 0)) as firewall:
+        port, tunnel = firewall.getsockname()[1], free_address()
+        advertised = f"127.0.0.1:{port}#a"
+        config = dataclasses.replace(run.config("a"), listen=tunnel, advertise=advertised)
+        with swarmfill.found({}, id, config):
+            assert run.revoke_as_operator(f"thief {tunnel} {host}:{port}").exit_code == 0
+
+
+def test_revoke_succeeds_although_a_listed_machine_only_waits(run, tmp_path):
+    def says_that_it_waits():
+        with pytest.raises(wire.NoAnswer) as raised:
+            run.ask(SimpleNamespace(address=address), wire.AskStatus(), wire.Status)
+        return "holds no state" in str(raised.value)
+
+    address = free_address()
+    own = {"CREDENTIALS": run.keys["c"], "LISTEN": address, "NEIGHBORS": free_address()}
+    env = os.environ | {f"SWARMFILL_{key}": str(value) for key, value in own.items()}
+    command = [sys.executable, "-m", "swarmfill", "wait"]
+    with run.found("a") as a, subprocess.Popen(command, env=env, cwd=tmp_path) as waiter:
+        try:
+            eventually(says_that_it_waits)
+            done = run.revoke_as_operator(f"thief {address}", a)
+        finally:
+            waiter.kill()
+    assert done.exit_code == 0 and "holds no state" in done.stdout
 
 
 def test_a_revoked_standby_is_listed_as_shut_out(run):

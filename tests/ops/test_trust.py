@@ -270,7 +270,7 @@ def test_revoke_waits_for_a_member_that_cannot_be_dialled(run, monkeypatch):
         with monkeypatch.context() as patch:
             patch.setattr(revoking, "CONFIRM_S", 0)
             outcome = asyncio.run(revoking.spread(signed, {a.address: status}, operator))
-        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": undialable.address})
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {("b", undialable.address)})
         assert asyncio.run(revoking.spread(signed, {a.address: status}, operator)).enforced
         assert own.revocations.covers("thief")
 
@@ -295,7 +295,7 @@ def test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it(run, mon
         monkeypatch.setattr(revoking, "CONFIRM_S", 0)
         assert asyncio.run(trust.exchange([a.address], copy)) == 1  # As `pull` does.
         outcome = asyncio.run(revoking.spread(copy.revocations, {a.address: status}, copy))
-        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": undialable.address})
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {("b", undialable.address)})
 
 
 def test_a_renewal_whose_key_comes_later_is_taken_up(run, tmp_path):

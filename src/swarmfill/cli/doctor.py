@@ -85,7 +85,8 @@ def doctor(
         for each in measured.neighbors
     ]
     facts = {"host": measured.host, "neighbors": neighbors, "failures": measured.failures}
-    echo_json(asdict(diagnosis) | facts)  # A number that is not finite becomes null.
+    local = {"local": [each.address for each in measured.local]}
+    echo_json(asdict(diagnosis) | facts | local)  # A number that is not finite becomes null.
 
 
 def _show(measured: Measured, diagnosis: Diagnosis) -> None:

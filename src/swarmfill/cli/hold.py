@@ -52,8 +52,13 @@ def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> No
         destinations.check(checkpoint)
     with Holder(config) as holder:
         stops: list[int] = []
+
+        def stop(number: int, _: object) -> None:
+            stops.append(number)
+            holder.note_leaving()
+
         for number in signal.SIGTERM, signal.SIGINT:
-            signal.signal(number, lambda number, _: stops.append(number))
+            signal.signal(number, stop)
         click.echo(f"Holding {decimal(holder.report.state_bytes)} from group step {holder.step}.")
         saved_step, due_at, retry_s = None, time.monotonic(), _FIRST_RETRY_S
         while not stops:

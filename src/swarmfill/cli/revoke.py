@@ -16,6 +16,7 @@ from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
 from swarmfill.net.signatures import Subject, read_chain
 from swarmfill.ops import revoking
+from swarmfill.ops.wire import Declined
 
 
 @click.command()
@@ -71,12 +72,16 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
     verb = "Revoked" if outcome.enforced else "Not every worker enforces the revocation of"
     click.echo(f"{verb} {entry.name}. Workers that have confirmed it: {len(outcome.confirmed)}.")
     click.echo(f"Members shut out: {', '.join(outcome.shut_out) or 'none'}.")
-    for silent, address in outcome.unconfirmed.items():
+    for silent, address in sorted(outcome.unconfirmed):
         click.echo(plain(f"{silent}, at {address}, has not confirmed it.").plain)
-    for silent, address in outcome.lost.items():
+    for silent, address in sorted(outcome.lost):
         click.echo(plain(f"{silent}, last at {address}, was lost earlier and is silent.").plain)
+    if vacated := ", ".join(x if x == at else f"{x} at {at}" for x, at in sorted(outcome.vacated)):
+        click.echo(plain(f"Gone, unless a firewall hides them: {vacated}.").plain)
     for address in dict.fromkeys(config.neighbors):
-        if address not in {*seen, *outcome.unconfirmed.values()}:
+        if isinstance(errors.get(address), Declined):
+            click.echo(plain(str(errors[address])).plain)
+        elif address not in {*seen, *(at for _, at in outcome.unconfirmed)}:
             click.echo(f"{address} did not answer.")
     if unsaved:
         click.echo(
@@ -90,7 +95,7 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
-    if silent_at := revoking.silent(config.neighbors, seen, errors):
+    if silent_at := asyncio.run(revoking.silent(config.neighbors, seen, errors)):
         click.echo(
             f"Error: A paused or cut-off worker at {', '.join(silent_at)} would still accept "
             f"{entry.name}. Run this again once it is back, or without its address if it is gone.",

@@ -33,6 +33,7 @@ from swarmfill.transfer.serve.donor import Donor
 
 log = logging.getLogger(__name__)
 
+_GLANCE_S = 0.5
 _DEPOSIT_S = 10.0
 _DEPOSIT_LASTS_S = 3 * _DEPOSIT_S
 
@@ -46,6 +47,8 @@ class OfTrainer(NamedTuple):
     overdue: tuple[str, ...]
     held_back: tuple[str, ...]
     stalled: str
+    is_leaving: bool
+    has_trained: bool
 
 
 def this_host(port: int) -> wire.Host:
@@ -80,6 +83,7 @@ class Admin:
         donor: Donor,
         trainer: Callable[[], OfTrainer],
         unit: str,
+        address: str,
     ) -> None:
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
@@ -87,15 +91,18 @@ class Admin:
         self._pulled_at_s = 0.0
         self._lapsing: asyncio.Task[None] | None = None
         self._deposits: dict[str, tuple[float, Report]] = {}
-        self._lost = Lost()
-        self._revoker = Revoker(credentials, group.addresses, self._learners, self._lost.places)
+        self._lost, self._address = Lost(), address
+        others = group.addresses, self._learners, self._lost.places
+        self._revoker = Revoker(credentials, *others, address)
         listener.handle(Service.STATUS, self._serve)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._revoker.run(self._config.neighbors))
             tasks.create_task(watch_expiry(self._credentials))
-            tasks.create_task(twins.watch(self._credentials, self.status, self._config.neighbors))
+            neighbors = self._config.neighbors
+            tasks.create_task(twins.watch(self._credentials, self._as_newcomer, neighbors))
+            tasks.create_task(self._note_comings())
             tasks.create_task(self._deposit_reports())
             if address := self._config.metrics_address:
                 tasks.create_task(self._serve_metrics(address))
@@ -119,7 +126,23 @@ class Admin:
             self._unit,
             budget_bytes=self._config.snapshot_budget_bytes,
             report=self._report(group),
+            address=self._address,
+            is_leaving=trainer.is_leaving,
         )
+
+    def _as_newcomer(self) -> wire.Status | None:
+        """None for one that has trained, which asks for its place back after any long step."""
+        return None if self._trainer().has_trained else self.status()
+
+    async def _note_comings(self) -> None:
+        """So that `revoke` hears even of a worker that was cut off just after it came."""
+        known = None
+        while True:
+            await asyncio.sleep(_GLANCE_S)
+            members = view.members.values() if (view := self._group.view) else ()
+            if (now := {*self._group.learners(), *(each.address for each in members)}) != known:
+                known = now
+                self._look()
 
     def _report(self, group: GroupStatus) -> Report:
         trainer = self._trainer()

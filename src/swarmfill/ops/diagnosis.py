@@ -119,6 +119,14 @@ class Measured:
     failures: Mapping[str, str]
     updates: Updates = Updates()
     room: Room = Room()
+    local: tuple[Neighbor, ...] = ()
+    """The donors on this machine. They are the `neighbors` only if no other member can serve."""
+    with_local: Sample | None = None
+    """All of a join's donors at once, if those are not the `neighbors`."""
+
+    @property
+    def pull(self) -> Sample:
+        return self.with_local or self.together
 
 
 @dataclass(frozen=True)
@@ -143,8 +151,8 @@ class Diagnosis:
 
 
 def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
-    together, updates = measured.together, measured.updates
-    transfer_s, rate = together.transfer_s(state_bytes), together.bytes_per_s
+    pull, updates, link_rate = measured.pull, measured.updates, measured.together.bytes_per_s
+    transfer_s, rate = pull.transfer_s(state_bytes), pull.bytes_per_s
     far_s = max(neighbor.rtt_s for neighbor in measured.neighbors)
     quiet_s = max(transfer_s, _SIDECAR_START_S) + _ADMISSION_ROUND_TRIPS * far_s
     join_s = _among_updates(quiet_s, updates, rate)
@@ -162,10 +170,10 @@ def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
     elif buffered:
         limit, explanation, join_s = "kernel buffers", _BUFFERED_UPDATES, math.nan
     near_s = min(neighbor.rtt_s for neighbor in measured.neighbors)
-    sync_s = 2 * updates.update_bytes / rate + _SYNC_ROUND_TRIPS * near_s  # Out and back.
+    sync_s = 2 * updates.update_bytes / link_rate + _SYNC_ROUND_TRIPS * near_s  # Out and back.
     return Diagnosis(
         state_bytes=state_bytes,
-        gbps=rate / GBPS,
+        gbps=link_rate / GBPS,
         transfer_s=transfer_s,
         join_s=join_s,
         update_bytes=int(updates.update_bytes),
@@ -217,7 +225,7 @@ def _blame_updates(updates: Updates, rate: float) -> str:
 
 
 def _limit(measured: Measured, state_bytes: int, join_s: float) -> tuple[Limit, str]:
-    together, rate = measured.together, measured.together.bytes_per_s
+    together, rate = measured.pull, measured.pull.bytes_per_s
     offered = sum(neighbor.alone.bytes_per_s for neighbor in measured.neighbors)
     capped = [each for each in measured.neighbors if _fills_its_buffers(each, measured.host)]
     if state_bytes / rate < join_s / 2:
@@ -266,6 +274,12 @@ def _tuning_advice(measured: Measured) -> Iterator[str]:
 def _advice(measured: Measured, state_bytes: int, join_s: float, buffered: bool) -> Iterator[str]:
     """`buffered` says that TCP's buffers hold back the updates."""
     here = measured.host
+    if local := ", ".join(f"{each.name} at {each.address}" for each in measured.local):
+        yield f"A join would pull from this machine's own {local}. " + (
+            "The rates and the step are those of the links to other machines."
+            if measured.with_local
+            else "No member elsewhere could serve, so its links were not measured."
+        )
     for neighbor in measured.neighbors:
         there = neighbor.host
         if buffered or _fills_its_buffers(neighbor, here):

@@ -45,36 +45,49 @@ def measure(
         statuses |= _discover(credentials, list(statuses.values()))
     remote: list[Neighbor] = []
     local: list[Neighbor] = []
-    for address, status in statuses.items():
+
+    def add(address: str, status: wire.Status, takes_local: bool) -> None:
         try:
             if not status.group.member:
                 raise JoinRefused("it is not a member")
             rtt_s, is_local = asyncio.run(_path_to(address, credentials))
-            alone = _sample(credentials, {status.name: address}, most_s, most_bytes)
-            (local if is_local else remote).append(
-                Neighbor(status.name, address, rtt_s, status.host, alone)
-            )
+            if takes_local or not is_local:
+                alone = _sample(credentials, {status.name: address}, most_s, most_bytes)
+                neighbor = Neighbor(status.name, address, rtt_s, status.host, alone)
+                (local if is_local else remote).append(neighbor)
         except (JoinRefused, OSError) as error:
             reason = error.reason if isinstance(error, JoinRefused) else error
             failures[address] = f"{address} cannot serve: {reason}."
-    # The rate of a worker on this machine says nothing of its links.
-    if not (neighbors := remote or local):
+
+    def together(neighbors: list[Neighbor]) -> Sample:
+        if len(neighbors) == 1:
+            return neighbors[0].alone
+        return _sample(credentials, {x.name: x.address for x in neighbors}, most_s, most_bytes)
+
+    for address, status in statuses.items():
+        add(address, status, takes_local=True)
+    if not (donors := remote + local):
         raise wire.NoAnswer(" ".join(failures.values()))
-    together = neighbors[0].alone
-    if len(neighbors) > 1:
-        members = {each.name: each.address for each in neighbors}
-        together = _sample(credentials, members, most_s, most_bytes)
-    seen = [Updates.of(statuses[each.address].trainer) for each in neighbors]
+    # The rate of a worker on this machine says nothing of its links.
+    if not remote:
+        for address, status in _discover(credentials, list(statuses.values()), None).items():
+            if len(remote) < DISCOVERED_DONORS:
+                add(address, status, takes_local=False)
+    links = together(neighbors := remote or local)
+    seen = [Updates.of(statuses[each.address].trainer) for each in donors]
     updates = min(seen, key=lambda each: (not each.update_bytes, each.sync_s))  # It waited least.
-    room = _room(credentials, [statuses[each.address] for each in neighbors], discovery)
-    return Measured(this_host(port), tuple(neighbors), together, failures, updates, room)
+    room = _room(credentials, [statuses[each.address] for each in donors], discovery)
+    beside = tuple(local), together(donors) if remote and local else None
+    return Measured(this_host(port), tuple(neighbors), links, failures, updates, room, *beside)
 
 
-def _discover(credentials: Credentials, listed: list[wire.Status]) -> dict[str, wire.Status]:
+def _discover(
+    credentials: Credentials, listed: list[wire.Status], most: int | None = DISCOVERED_DONORS
+) -> dict[str, wire.Status]:
     donors = {each.name for each in listed if each.group.member}
     members = (member for each in listed for member in each.group.members)
     others = [*dict.fromkeys(m.address for m in members if not (m.undialable or m.name in donors))]
-    chosen = others[: max(0, DISCOVERED_DONORS - len(donors))]
+    chosen = others[: most and max(0, most - len(donors))]
     answers, _ = asyncio.run(wire.ask_all(chosen, credentials, wire.AskStatus(), wire.Status))
     return {address: answers[address] for address in chosen if address in answers}
 

@@ -13,8 +13,18 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Outsider
 from swarmfill.net.revocation import Revocations, covers
 from swarmfill.ops import trust
-from swarmfill.ops.survey import places, survey
-from swarmfill.ops.wire import AskStatus, NobodyListens, Share, Shared, Status, ask, ask_all
+from swarmfill.ops.survey import endpoints, survey
+from swarmfill.ops.wire import (
+    AskStatus,
+    Declined,
+    NobodyListens,
+    Place,
+    Share,
+    Shared,
+    Status,
+    ask,
+    ask_all,
+)
 
 CONFIRM_S = 2.5 * trust.COMPARE_EVERY_S
 """A member that cannot be dialled asks by itself, which takes up to 15 s."""
@@ -27,14 +37,25 @@ _PATIENCE_S = 3.0
 class Outcome:
     enforced: bool = True
     """Every member, standby and holder that stays has confirmed it."""
-    confirmed: set[str] = field(default_factory=set)
+    holders: set[Place] = field(default_factory=set)
     shut_out: list[str] = field(default_factory=list)
-    unconfirmed: dict[str, str] = field(default_factory=dict)
-    """The addresses of members, standbys and joiners, by name."""
+    unconfirmed: set[Place] = field(default_factory=set)
+    """Members, standbys and joiners."""
     known: set[str] = field(default_factory=set)
     """Every worker that anybody knew of, the revoked included."""
-    lost: dict[str, str] = field(default_factory=dict)
-    """The last addresses of those that the group had lost sight of, and that are still silent."""
+    lost: set[Place] = field(default_factory=set)
+    """Those that the group had lost sight of, and that are still silent."""
+    vacated: set[Place] = field(default_factory=set)
+    """Those whose hosts say that they are not there, which a firewall may say too."""
+
+    @property
+    def confirmed(self) -> set[str]:
+        return {name for name, _ in self.holders}
+
+    def missing(self, workers: Iterable[Place], signed: Revocations) -> set[Place]:
+        """Those of them that have yet to confirm."""
+        rest = {*workers} - self.holders
+        return {x for x in rest if (x[0], "") not in self.holders and not signed.covers(x[0])}
 
 
 async def look(
@@ -46,18 +67,18 @@ async def look(
     return await survey(addresses, credentials, errors, _PATIENCE_S)
 
 
-def silent(
+async def silent(
     given: Iterable[str], seen: Mapping[str, Status], errors: Mapping[str, SwarmfillError]
 ) -> list[str]:
     """The given addresses at which a worker may be alive that nobody names."""
     groups = [each.group for each in present(seen).values()]
     accounted = {each.address for group in groups for each in group.members}
     accounted |= {each.address for status in seen.values() for each in status.group.learners}
-    return [
-        address
-        for address in dict.fromkeys(given)
-        if address not in accounted and _may_be_alive(errors.get(address))
-    ]
+    unheard = [at for at in dict.fromkeys(given) if _is_silence(errors.get(at))]
+    if not (unheard := [at for at in unheard if at not in accounted]):
+        return []
+    named = await endpoints(accounted)  # A list may give a host's name, and has no labels.
+    return [at for at in unheard if not named & await endpoints([at])]
 
 
 def present(seen: Mapping[str, Status]) -> dict[str, Status]:
@@ -85,85 +106,78 @@ async def spread(
         runs.setdefault(status.group.run, {})[address] = status
     # A digest would confirm the list for the worker whose key we may have a copy of.
     notice, outcome = Share(b"", tuple(signed.entries)), Outcome(enforced=bool(runs))
-    everybody = places(seen)
-    going = {name: address for name, address in everybody.items() if signed.covers(name)}
-    others = {each.name: address for address, each in seen.items() if each.name not in going}
+    reached = {(each.name, each.address or at): at for at, each in seen.items()}
+    fed = {(x.name, x.address) for each in seen.values() for x in each.group.learners}
+    members = [x for each in seen.values() for x in each.group.members]
+    everybody = {*reached, *fed, *((x.name, x.address) for x in members)}
+    # A refusal at such an address is a firewall's word, or another host's.
+    hidden = {(x.name, x.address) for x in members if x.undialable} - reached.keys()
+
+    async def tell(workers: set[Place]) -> tuple[set[Place], dict[Place, SwarmfillError]]:
+        """Returns the learners that these feed, and the errors.
+
+        One that cannot be dialled asks a member by itself, and that member then confirms for it.
+        """
+        ways = {place: reached.get(place, place[1]) for place in workers}
+        answers, errors = await ask_all(ways.values(), credentials, notice, Shared, _PATIENCE_S)
+        for shared in answers.values():
+            outcome.lost.update(shared.lost)
+            if trust.has_all(shared, signed.entries):
+                outcome.holders |= trust.holders_in(shared)
+        learners = {place for each in answers.values() for place in each.learners}
+        return learners, {place: errors[at] for place, at in ways.items() if at in errors}
+
     give_up_at, is_last = time.monotonic() + CONFIRM_S, False
-    await _tell(others, signed, credentials, outcome)
+    await tell(others := outcome.missing(reached, signed))
+    # A host's name may have moved with a worker, whose old self then says the same address.
+    await ask_all(seen.keys() - reached.values(), credentials, notice, Shared, _PATIENCE_S)
+    wanted = others | fed
     # A member that is dropped for its silence meanwhile still holds a copy.
-    learners = places(present(seen)) if any(map(_is_live, seen.values())) else {}
-    learners |= {x.name: x.address for each in seen.values() for x in each.group.learners} | others
+    for status in filter(_is_live, present(seen).values()):
+        wanted |= _members(status)
     for workers in runs.values():
-        learners = await _spread_in(workers, signed, credentials, outcome) | learners
+        wanted |= await _spread_in(workers, signed, credentials, outcome)
     # Until they know, the revoked go on serving the run's state to each other.
-    await ask_all(going.values(), credentials, notice, Shared, _PATIENCE_S)
-    while True:
-        outcome.known.update(everybody, learners, outcome.confirmed, outcome.unconfirmed)
-        learners = {
-            name: address
-            for name, address in learners.items()
-            if name not in outcome.confirmed and not signed.covers(name)
-        }
-        if not learners or is_last:
-            break
+    going = [reached.get(place, place[1]) for place in everybody if signed.covers(place[0])]
+    await ask_all(going, credentials, notice, Shared, _PATIENCE_S)
+    everybody |= wanted
+    while (wanted := outcome.missing(wanted, signed)) and not is_last:
         is_last = time.monotonic() > give_up_at
-        fed, gone = await _tell(others | learners, signed, credentials, outcome)
-        learners = fed | {name: at for name, at in learners.items() if name not in gone}
-        await asyncio.sleep(_AGAIN_S if learners.keys() - outcome.confirmed else 0)
-    await _seek_the_lost(signed, credentials, outcome)
-    outcome.unconfirmed |= learners
-    outcome.enforced &= not learners
+        fed, errors = await tell(others | wanted)
+        gone = {x for x in wanted - hidden if isinstance(errors.get(x), NobodyListens)}
+        outcome.lost |= gone
+        wanted, everybody = fed | (wanted - gone), everybody | fed
+        await asyncio.sleep(_AGAIN_S if outcome.missing(wanted, signed) else 0)
+    outcome.unconfirmed |= wanted
+    outcome.enforced &= not wanted
+    # One that is cut off from the group may be in the operator's reach.
+    _, errors = await tell(sought := _still_lost(outcome, signed))
+    lost = sought & _still_lost(outcome, signed)
+    outcome.lost = {place for place in lost if _is_silence(errors.get(place))}
+    outcome.vacated = lost - outcome.lost
+    outcome.known.update(name for name, _ in everybody | outcome.holders | outcome.unconfirmed)
     outcome.shut_out = sorted(filter(signed.covers, outcome.known))
     return outcome
 
 
-async def _seek_the_lost(signed: Revocations, credentials: Credentials, outcome: Outcome) -> None:
-    """One that is cut off from the group may be in the operator's reach."""
-    named = {address for name, address in outcome.lost.items() if name != address}
-    lost = {
-        name: address
-        for name, address in outcome.lost.items()
-        if name not in outcome.known | named and not signed.covers(name)
-    }
-    notice = Share(b"", tuple(signed.entries))
-    answers, errors = await ask_all(lost.values(), credentials, notice, Shared, _PATIENCE_S)
-    _note_confirmed(answers.values(), signed, outcome)
-    outcome.known.update(outcome.confirmed)
-    outcome.lost = {
-        name: address
-        for name, address in lost.items()
-        if name not in outcome.confirmed and _may_be_alive(errors.get(address))
-    }
+def _still_lost(outcome: Outcome, signed: Revocations) -> set[Place]:
+    """One that some have known by its address alone is given once, under its name."""
+    known = outcome.lost | outcome.holders | outcome.unconfirmed
+    aliases = {(at, at) for name, at in known if name != at}
+    return outcome.missing(outcome.lost - outcome.unconfirmed - aliases, signed)
 
 
-def _may_be_alive(error: SwarmfillError | None) -> bool:
-    return not isinstance(error, NobodyListens | Outsider | None)
+def _is_silence(error: SwarmfillError | None) -> bool:
+    return not isinstance(error, NobodyListens | Declined | Outsider | None)
 
 
-def _note_confirmed(answers: Iterable[Shared], signed: Revocations, outcome: Outcome) -> None:
-    for shared in answers:
-        outcome.lost.update(shared.lost)
-        if trust.has_all(shared, signed.entries):
-            outcome.confirmed.update(shared.holders)
-
-
-async def _tell(
-    workers: Mapping[str, str], signed: Revocations, credentials: Credentials, outcome: Outcome
-) -> tuple[dict[str, str], set[str]]:
-    """Returns the learners that these feed, and the names of those that are no longer there.
-
-    One that cannot be dialled asks a member by itself, and that member then confirms for it.
-    """
-    notice = Share(b"", tuple(signed.entries))
-    answers, errors = await ask_all(workers.values(), credentials, notice, Shared, _PATIENCE_S)
-    _note_confirmed(answers.values(), signed, outcome)
-    gone = {name for name, at in workers.items() if isinstance(errors.get(at), NobodyListens)}
-    return dict(pair for each in answers.values() for pair in each.learners), gone
+def _members(status: Status) -> set[Place]:
+    return {(each.name, each.address) for each in status.group.members}
 
 
 async def _spread_in(
     workers: Mapping[str, Status], signed: Revocations, credentials: Credentials, outcome: Outcome
-) -> dict[str, str]:
+) -> set[Place]:
     """Until each member has confirmed it, or has left the run. Returns the run's learners."""
     status = max(workers.values(), key=lambda each: (each.group.member, each.group.index))
     # A revoked member is not trusted to pass it on, unless nobody else is left.
@@ -173,21 +187,17 @@ async def _spread_in(
     messengers += [each.address for each in members if not signed.covers(each.name)]
     messengers = list(dict.fromkeys(messengers)) or listed
     request = Share(b"", tuple(signed.entries), spread=True)
-    give_up_at, learners, told = time.monotonic() + CONFIRM_S, {}, False
+    give_up_at, learners, told = time.monotonic() + CONFIRM_S, set[Place](), False
     while True:
         try:
             shared = await ask(messengers[0], credentials, request, Shared, _SPREAD_S)
-            outcome.confirmed.update(shared.holders)
-            learners, told = dict(shared.learners), True
-            outcome.known.update(learners)
+            outcome.holders |= trust.holders_in(shared)
+            learners, told = {*shared.learners}, True
+            outcome.known.update(name for name, _ in learners)
             status = await ask(messengers[0], credentials, AskStatus(), Status)
         except SwarmfillError:
             del messengers[0]
-        missing = {
-            each.name: each.address
-            for each in status.group.members
-            if not signed.covers(each.name) and each.name not in outcome.confirmed
-        }
+        missing = outcome.missing(_members(status), signed)
         waits = missing and _is_live(status)
         if not messengers or (told and not waits) or time.monotonic() > give_up_at:
             break

@@ -17,6 +17,9 @@ from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.fetch.roster import Line, Member, Terms
 from swarmfill.transfer.serve.shared import NO_RESERVE
 
+_LOST_S = 3.0
+"""Time enough to dial a donor again whose connection has only broken."""
+
 
 class _Scratch:
     """As much of a `Target` as it takes to receive. Only the pages that are written take memory."""
@@ -35,7 +38,7 @@ class Sampling(Join):
         self, terms: Terms, dial: Callable[[str], Line], names: Collection[str], now: float
     ) -> None:
         super().__init__(terms, dial, cast(Target, _Scratch()), Calls(), now)
-        self._names = names
+        self._names, self._heard_at = names, now
 
     def curve(self, most_s: float, most_bytes: int) -> Task[tuple[list[tuple[float, int]], int]]:
         """The bytes that had come by each time since the start, and the size of the state."""
@@ -54,6 +57,15 @@ class Sampling(Join):
                 if curve[-1][0] - curve[1][0] > most_s:
                     break
         return curve[1:] or curve, whole.nbytes
+
+    def _review(self) -> None:
+        """Others that answer are no reason to wait, since they may not send."""
+        sessions = [self.roster.members.get(at) for at in self.roster.terms.neighbors]
+        if not self._planner or any(each and each.promising for each in sessions):
+            self._heard_at = self.now
+        elif self.now - self._heard_at > _LOST_S:
+            raise self._refusal("it was lost during the sample")
+        super()._review()
 
     def _may_supply(self, member: Member) -> bool:
         return super()._may_supply(member) and member.name in self._names

@@ -60,14 +60,14 @@ async def survey(
         ]
         waiting = [address for address in named if address not in asked]
     if failures and (refused := refusals(failures)):  # An expired certificate tells no name.
-        dead = await _endpoints(at for name, at in places(found).items() if covers(revoked, name))
+        dead = await endpoints(at for name, at in places(found).items() if covers(revoked, name))
         for address in refused:
-            if dead & await _endpoints([address]):
+            if dead & await endpoints([address]):
                 del failures[address]
     return {address: each for address, each in found.items() if not covers(revoked, each.name)}
 
 
-async def _endpoints(addresses: Iterable[str]) -> set[Target]:
+async def endpoints(addresses: Iterable[str]) -> set[Target]:
     found: set[Target] = set()
     for address in addresses:
         with contextlib.suppress(OSError):

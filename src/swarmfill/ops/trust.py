@@ -13,7 +13,7 @@ from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import open_links, take_revocations
 from swarmfill.net.revocation import Revocation
-from swarmfill.ops.wire import Share, Shared, ask, ask_all, refusals
+from swarmfill.ops.wire import Place, Share, Shared, ask, ask_all, refusals
 
 log = logging.getLogger(__name__)
 
@@ -75,6 +75,17 @@ def has_all(answer: Shared, entries: Iterable[Revocation]) -> bool:
     return {each.name for each in entries} <= {each.name for each in answer.entries}
 
 
+def holders_in(answer: Shared) -> set[Place]:
+    """The address is empty for a worker of an earlier release."""
+    names = {*answer.holders}
+    placed = {place for place in answer.places if place[0] in names}
+    return placed | {(name, "") for name in names.difference(_names(placed))}
+
+
+def _names(places: Iterable[Place]) -> tuple[str, ...]:
+    return (*{name for name, _ in places},)
+
+
 async def exchange(addresses: Iterable[str], credentials: Credentials) -> int:
     """Leaves us and whoever answers with each other's revocations. Returns how many answered."""
     revoker, known = Revoker(credentials, tuple), None
@@ -93,12 +104,13 @@ class Revoker:
         self,
         credentials: Credentials,
         members: Callable[[], Sequence[str]],
-        learners: Callable[[], Iterable[tuple[str, str]]] = tuple,
-        lost: Callable[[], tuple[tuple[str, str], ...]] = tuple,
+        learners: Callable[[], Iterable[Place]] = tuple,
+        lost: Callable[[], tuple[Place, ...]] = tuple,
+        address: str = "",
     ) -> None:
-        self._lost = lost
+        self._lost, self._address = lost, address
         self._credentials, self._members, self._learners = credentials, members, learners
-        self._holders: tuple[bytes, set[str]] = b"", set()
+        self._holders: tuple[bytes, set[Place]] = b"", set()
         """Who has shown this digest. It is all that tells of a worker that cannot be dialled."""
         self._list = credentials.revocations
         self._spreading = 0
@@ -121,13 +133,14 @@ class Revoker:
         must not, as it may have a copy of that worker's key.
         """
         try:
-            request = Share(self._list.digest if confirm else b"")
+            request = Share(self._list.digest if confirm else b"", address=self._address)
             shared = await ask(address, self._credentials, request, Shared, _PATIENCE_S)
             await self._take(shared.entries)
             if not shared.told:  # It learns what it lacks, and that we now have what it has.
                 known = {entry.name for entry in shared.entries}
                 lacking = tuple(entry for entry in self._list.entries if entry.name not in known)
-                request = Share(self._list.digest if confirm else b"", lacking)
+                digest = self._list.digest if confirm else b""
+                request = Share(digest, lacking, address=self._address)
                 await ask(address, self._credentials, request, Shared, _PATIENCE_S)
         except (SwarmfillError, OSError) as error:
             # A command names a refused certificate, since that worker may well hold a later step.
@@ -140,7 +153,7 @@ class Revoker:
 
     async def answer(self, request: Share, asker: str = "") -> Shared:
         """`told` counts the workers that are known to hold the asker's list, this one included."""
-        members, fed = self._members(), dict(self._learners())  # The revoked are soon forgotten.
+        members, fed = self._members(), {*self._learners()}  # The revoked are soon forgotten.
         self._spreading += request.spread
         try:
             await self._take(request.entries)
@@ -148,25 +161,26 @@ class Revoker:
                 raise CredentialsError("its run has not signed all of these revocations.")
             entries, digest = tuple(self._list.entries), self._list.digest
             if self._holders[0] != digest:
-                self._holders = digest, {self._credentials.name}
+                self._holders = digest, {(self._credentials.name, self._address)}
             if same := request.digest == digest:
-                self._holders[1].add(asker)
+                self._holders[1].add((asker, request.address))
             news, holders = () if same else entries, {*self._holders[1]}
-            learners = fed | dict(self._learners())
+            learners = fed | {*self._learners()}
             if not request.spread:
                 lost = () if request.digest else self._lost()  # Only a command has use for them.
-                return Shared(news, int(same), (), (*holders,), (*learners.items(),), lost)
-            push = Share(digest, entries)
+                return Shared(news, int(same), (), _names(holders), (*learners,), lost, (*holders,))
+            push = Share(digest, entries, address=self._address)
             told, errors = await ask_all(members, self._credentials, push, Shared, _PATIENCE_S)
             learners.update(pair for each in told.values() for pair in each.learners)
-            spares = [at for name, at in learners.items() if not self._list.covers(name)]
+            spares = [at for name, at in learners if not self._list.covers(name)]
             told |= (await ask_all(spares, self._credentials, push, Shared, _PATIENCE_S))[0]
         finally:
             self._spreading -= request.spread
         took = [each for each in told.values() if each.told or has_all(each, entries)]
-        holders.update(*(each.holders for each in took))
+        holders.update(*map(holders_in, took))
         unreached = [at for at, error in errors.items() if not isinstance(error, CredentialsError)]
-        return Shared(news, len(took) + 1, (*unreached,), (*holders,), (*learners.items(),))
+        known = _names(holders), (*learners,), (), (*holders,)
+        return Shared(news, len(took) + 1, (*unreached,), *known)
 
     async def _watch_own_name(self) -> None:
         name = self._credentials.name

@@ -1,7 +1,7 @@
 """Ends a standby that has another live worker's certificate.
 
 Two members with one name take each other's place, and the group notices that. A standby takes
-nobody's place, so it has to look.
+nobody's place, so it has to look. A predecessor that has been told to stop is nobody's twin.
 """
 
 from __future__ import annotations
@@ -16,17 +16,17 @@ from swarmfill.ops.wire import AskStatus, Status, ask_all
 _LOOK_EVERY_S = 5.0
 _MOST_ASKED = 8
 _LOOKS = 3
-"""One that is seen for so long is not merely a predecessor that is leaving."""
+"""A predecessor may be told to stop only just after its successor has started."""
 
 
 async def watch(
-    credentials: Credentials, status: Callable[[], Status], neighbors: Sequence[str]
+    credentials: Credentials, status: Callable[[], Status | None], neighbors: Sequence[str]
 ) -> None:
     looks = 0
     while looks < _LOOKS:
         await asyncio.sleep(_LOOK_EVERY_S)
         try:
-            address = await _elder_twin(credentials, status(), neighbors)
+            address = await _elder_twin(credentials, own, neighbors) if (own := status()) else None
         except (OSError, MemoryError):  # A passing shortage must not end the worker.
             address = None
         looks = looks + 1 if address else 0
@@ -40,7 +40,7 @@ async def _elder_twin(
     credentials: Credentials, own: Status, neighbors: Sequence[str]
 ) -> str | None:
     """The address at which a member with this name answers, or a standby that started earlier."""
-    if own.group.member:
+    if own.group.member or own.is_leaving:
         return None
     # One that has the name of the only member that it knows makes no link, and so has no view.
     proposer = [each.address for each in own.group.members if each.name == own.group.proposer]
@@ -53,7 +53,7 @@ async def _elder_twin(
             places += learners if len(learners) > 1 else []
     answers, _ = await ask_all(places, credentials, AskStatus(), Status)
     for address, other in answers.items():
-        is_twin = other.name == own.name and other.donor.holds_state
+        is_twin = other.name == own.name and other.donor.holds_state and not other.is_leaving
         if is_twin and _precedence(other) < _precedence(own):
             return address
     return None

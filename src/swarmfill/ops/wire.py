@@ -24,6 +24,9 @@ from swarmfill.transfer.serve.donor import DonorStatistics
 PATIENCE_S = 10.0
 _AT_ONCE = 64
 
+Place = tuple[str, str]
+"""A worker's name and its own address. One that was moved may live on at its old address."""
+
 
 class Message(msgspec.Struct, frozen=True, tag=True):
     """One request and one answer to a connection."""
@@ -188,6 +191,8 @@ class Share(Message, frozen=True):
     entries: tuple[Revocation, ...] = ()
     spread: bool = False
     """Pass them to every member before answering."""
+    address: Text = ""
+    """The asker's own, if it is a worker."""
 
 
 class Host(msgspec.Struct, frozen=True):
@@ -224,6 +229,10 @@ class Status(Message, frozen=True):
     budget_bytes: int | None = None
     """Its `snapshot_budget_bytes`."""
     report: Report | None = None
+    address: str = ""
+    """By which the group knows it."""
+    is_leaving: bool = False
+    """It has been told to stop, and may still be saving."""
 
 
 class Shared(Message, frozen=True):
@@ -236,6 +245,8 @@ class Shared(Message, frozen=True):
     """The names and addresses of the standbys and joiners that these know of."""
     lost: tuple[tuple[str, str], ...] = ()
     """Likewise for the workers that they have lost sight of, which may only be cut off."""
+    places: tuple[Place, ...] = ()
+    """Where the `holders` are. An earlier release does not say."""
 
 
 class Refused(Message, frozen=True):
@@ -256,6 +267,10 @@ class NoAnswer(SwarmfillError):
 
 class NobodyListens(NoAnswer):
     """The host has refused the connection."""
+
+
+class Declined(NoAnswer):
+    """It has answered `Refused`, as does a machine that only waits for a run."""
 
 
 def refusals(errors: Mapping[str, Exception]) -> dict[str, TurnedAway]:
@@ -293,7 +308,7 @@ async def ask(
     except OSError as error:
         raise NoAnswer(f"Cannot reach {address}: {error}.") from None
     if isinstance(answer, Refused):
-        raise NoAnswer(f"{address} refused: {answer.reason}")
+        raise Declined(f"{address} refused: {answer.reason}")
     if not isinstance(answer, kind):
         raise ProtocolError(f"{address} answered another question.")
     return answer

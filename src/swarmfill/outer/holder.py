@@ -83,6 +83,10 @@ class Holder:
         if self._failure:
             raise self._failure
 
+    def note_leaving(self) -> None:
+        """Leaves its name to a successor. Safe in a signal's handler."""
+        self._engine.notice.announce(is_final=True)
+
     def save(self, path: Location, is_last: bool = False) -> Location:
         """Writes a checkpoint of one step. Unless it is the last, the holder goes on applying."""
         try:

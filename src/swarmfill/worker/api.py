@@ -265,6 +265,7 @@ class Worker(_Peer):
 
     def _review_rescue(self) -> None:
         if self._reviews_rescue:
+            self._engine.notice.note_training()
             self._engine.rescue.note_training()
             self._engine.rescue.review()
 
@@ -285,6 +286,7 @@ class Worker(_Peer):
         notice = self._engine.notice
         notice.listen()
         notice.survived = notice.answered
+        notice.note_training()
         self._engine.rescue.note_training()
 
     def _gives_up(self, waiting_since: float) -> bool:

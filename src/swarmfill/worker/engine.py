@@ -203,7 +203,7 @@ class Engine:
             stack.callback(self._reseeder.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self._spare = Spare()
-            self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
+            self.notice = stack.enter_context(contextlib.closing(notice.Notice(self._tell_leaving)))
             self.rescue = rescue.Rescue(
                 self._saver,
                 self.notice,
@@ -397,6 +397,10 @@ class Engine:
         yield
         if whole and not self.closed:
             self._publish(self.life.step)
+
+    def _tell_leaving(self, is_leaving: bool) -> None:
+        if not self.closed:
+            self.sidecar.tell(pipe.Leaving(is_leaving))
 
     def note_ending(self) -> None:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""

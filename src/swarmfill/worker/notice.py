@@ -6,6 +6,7 @@ the worker has to know of the signal too, and puts itself in front of the handle
 
 from __future__ import annotations
 
+import contextlib
 import math
 import os
 import signal
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from types import FrameType
 
 from swarmfill import shortage
+from swarmfill.errors import SwarmfillError
 
 WAIT_S = 5.0
 """How long a call waits for the group once a notice has come."""
@@ -34,7 +36,10 @@ class Notice:
     same place.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, tell: Callable[[bool], object] | None = None) -> None:
+        """`tell` hears, on another thread, whether the program is leaving."""
+        self._tell, self._telling, self._is_final = tell, threading.Lock(), False
+        self._outstayed = 0
         self.came_at = self._held_at = math.inf
         self.count = self.answered = 0
         """How many notices have come, and how many of them a save has followed."""
@@ -60,6 +65,25 @@ class Notice:
         if callable(own := signal.getsignal(signal.SIGTERM)) and not isinstance(own, _Handler):
             signal.signal(signal.SIGTERM, _Handler(own))
         return callable(own)
+
+    def note_training(self) -> None:
+        """A program that trains on after its save is not leaving after all."""
+        if self._outstayed != self.answered:
+            self._outstayed = self.answered
+            self.announce()
+
+    def announce(self, is_final: bool = False) -> None:
+        """Safe in a signal's handler. If `is_final`, the program leaves even without a notice."""
+        self._is_final |= is_final
+        if self._tell:
+            thread = threading.Thread(target=self._announce, name="swarmfill-notice", daemon=True)
+            with contextlib.suppress(RuntimeError):
+                thread.start()
+
+    def _announce(self) -> None:
+        assert self._tell
+        with self._telling, contextlib.suppress(OSError, SwarmfillError):  # It may have left.
+            self._tell(self._is_final or self.count > self._outstayed)
 
     def is_overdue(self, waiting_since: float) -> bool:
         due_at = max(self.came_at, waiting_since) + WAIT_S
@@ -137,6 +161,7 @@ class _Handler:
                 each.came_at = time.monotonic()
             each.count, each._knows = each.count + 1, True
             each.on_signal()
+            each.announce()
         in_front = signal.getsignal(number) is self
         if not any(in_front and each.holds and each._hold() for each in notices):
             self.own(number, frame)

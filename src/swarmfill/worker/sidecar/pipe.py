@@ -57,6 +57,12 @@ class Saved(events.Event, frozen=True):
     at_s: float
 
 
+class Leaving(events.Event, frozen=True):
+    """The program has been told to stop, or else has outlived that notice."""
+
+    is_leaving: bool
+
+
 class Trainers(events.Event, frozen=True):
     """What the group cannot see under DiLoCo, where threads take its steps for the trainers."""
 
@@ -140,7 +146,9 @@ class Long(events.Event, frozen=True):
 
 
 _BothWays = WayBack | Fingerprints | Lent | Long
-ToSidecar = events.Command | Figures | Saved | Trainers | AskAddresses | AskCopies | _BothWays
+ToSidecar = (
+    events.Command | Figures | Saved | Leaving | Trainers | AskAddresses | AskCopies | _BothWays
+)
 ToTrainer = events.Notice | Addresses | Copies | Following | Revoked | Logged | _BothWays
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30

@@ -31,6 +31,7 @@ _CANCEL_S = 1.0
 _CUT_OFF: tuple[events.Cause, ...] = "majority", "stranded", "waking"
 _JOIN_FIRST_S = 0.1
 """How long the services' import waits for the admission, which it would otherwise slow down."""
+_SUCCEEDED = events.Stalled("only for this worker, which is leaving. Its successor has its place")
 _COMMANDS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToSidecar)
 
 
@@ -50,6 +51,9 @@ class Relay:
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._figures = pipe.Figures({})
         self._trainers = pipe.Trainers()
+        self._is_leaving = self._trains = self._has_trained = False
+        self._withheld: events.Admit | None = None
+        self._stall = events.Stalled("")
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
         self._admitted = asyncio.Event()
@@ -81,6 +85,7 @@ class Relay:
                     raise message
                 self._obey(message)
                 del message
+            self._is_leaving, self._withheld = True, None
             port.announce_leaving(self._listener.port)
             self._group.submit(events.Leave())
             with contextlib.suppress(TimeoutError):  # The node may be stuck.
@@ -108,7 +113,7 @@ class Relay:
             self._credentials,
             self._group,
             *ends,
-            lambda: (self._figures, self._trainers),
+            lambda: (self._figures, self._trainers, self._is_leaving, self._has_trained),
             self._noticed,
         )
 
@@ -137,6 +142,9 @@ class Relay:
         """Watches for the trainer's death, since its forked children can hold the pipe open."""
         while os.getppid() == trainer_pid:
             await asyncio.sleep(0.1)
+            if (admit := self._withheld) and not self._has_successor():
+                self._withhold(None)
+                self._group.submit(admit)
         self._commands.put_nowait(None)
 
     def _obey(
@@ -144,18 +152,24 @@ class Relay:
         message: events.Command
         | pipe.Figures
         | pipe.Saved
+        | pipe.Leaving
         | pipe.Trainers
         | pipe.Fingerprints
         | pipe.AskAddresses
         | pipe.WayBack
         | pipe.AskCopies,
     ) -> None:
+        self._trains |= isinstance(message, events.Found) or message == events.Admit()
         match message:
             case pipe.Figures(values=values, meters=meters, join=join):
                 saved = {"saved_at_s": self._figures.values.get("saved_at_s", 0.0)}
                 self._figures = pipe.Figures(values | saved, meters, join or self._figures.join)
             case pipe.Saved(at_s=at_s):
                 self._figures.values["saved_at_s"] = at_s
+            case pipe.Leaving(is_leaving=is_leaving):
+                self._is_leaving = is_leaving
+            case events.Admit() if self._has_successor():
+                self._withhold(message)
             case pipe.Trainers():
                 self._trainers = message
             case pipe.Fingerprints(step=step, digests=digests, peers=names):
@@ -168,9 +182,23 @@ class Relay:
             case pipe.AskCopies():
                 self._trainer.send(self._copies(is_parting=False))
             case _:
+                if isinstance(message, events.Admit | events.Follow | events.Stranded):
+                    self._withhold(None)
                 if isinstance(message, events.Follow):
                     self._group.in_order(lambda: self._trainer.send(pipe.Following()))
                 self._group.submit(message)
+
+    def _has_successor(self) -> bool:
+        """A worker that is leaving does not take its place back from a namesake."""
+        view = self._group.view if self._is_leaving else None
+        holder = view.members.get(self._credentials.name) if view else None
+        return bool(holder and holder.address != self._start.address)
+
+    def _withhold(self, admit: events.Admit | None) -> None:
+        """The trainer hears of it as of a stall, so that it stops waiting for steps, and saves."""
+        is_news, self._withheld = bool(admit) != bool(self._withheld), admit
+        if is_news and not self._stall.reason:
+            self._noticed(self._stall)
 
     def _copies(self, is_parting: bool) -> pipe.Copies:
         """A leave that has not been decided shows that the others may be gone."""
@@ -190,10 +218,14 @@ class Relay:
             self._trainer.send(pipe.Fingerprints(theirs.step, theirs.digests, (name,)))
 
     def _noticed(self, notice: events.Notice) -> None:
-        if isinstance(notice, events.Lingering | events.Left):
+        if isinstance(notice, events.Stalled):
+            self._stall = notice
+            notice = _SUCCEEDED if self._withheld and not notice.reason else notice
+        elif isinstance(notice, events.Lingering | events.Left):
             self._parting.put_nowait(notice)
         elif isinstance(notice, events.Standing) and notice.member:
             self._admitted.set()
+            self._has_trained |= self._trains
         with contextlib.suppress(ConnectionError):  # The trainer has ended, which `run` hears.
             for frame in pipe.split(notice, self._lender):
                 self._trainer.send(*frame)

@@ -24,20 +24,21 @@ async def run(
     group: GroupService,
     listener: Listener,
     state_reader: socket.socket,
-    told: Callable[[], tuple[pipe.Figures, pipe.Trainers]],
+    told: Callable[[], tuple[pipe.Figures, pipe.Trainers, bool, bool]],
     tell: Callable[[Notice], None],
 ) -> None:
     def trainer() -> OfTrainer:
-        own, others = told()
+        own, others, is_leaving, has_trained = told()
         known = own.values and others.trained_step is not None  # A pull applies updates too.
         step = {"step": float(others.trained_step or 0)} if known else {}
         of_group = others.overdue, others.held_back, others.stalled
-        return OfTrainer(own.values | step, own.meters, own.join, *of_group)
+        of_own = own.values | step, own.meters, own.join
+        return OfTrainer(*of_own, *of_group, is_leaving, has_trained)
 
     donor = Donor(state_reader, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then
     config = Config(**start.config)
-    admin = Admin(listener, credentials, config, group, donor, trainer, start.unit)
+    admin = Admin(listener, credentials, config, group, donor, trainer, start.unit, start.address)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
