@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** One writer deleted a file, and another took that room and finished. The first then left [the mark of a deletion in vain](failing-pulls-delete-the-history.md), which only a save removes.
 
-**Fix.** If another writer is busy, or has placed a file since the deletion, the room was not made in vain. The writer takes its mark back and tries again.
+**Fix.** If another writer is busy, or has placed a file since the deletion, the room was not made in vain. The writer takes its mark back and tries again. With no locks a busy writer does not show, so each also clears the mark once its file is in place.
 
 **Cost.** Two more listings of the folder, only on a full disk.
 

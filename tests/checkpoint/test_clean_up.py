@@ -318,3 +318,17 @@ def test_a_name_that_a_save_has_returned_outlasts_another_save_of_that_step(tmp_
     returned = save_seeded(file, 1, 3, "holder", second_hand=True)
     assert returned != file == save_seeded(file, 1, 8, "b") and returned.exists()
     assert save_seeded(file, 2, 9) == file and not returned.exists()
+
+
+def test_with_no_locks_a_save_spares_the_draft_of_a_pull_from_its_worker(tmp_path, monkeypatch):
+    monkeypatch.setattr(fcntl, "flock", fail(errno.ENOLCK))
+    pulled = save_seeded(tmp_path / "other", 1, 0).rename(tmp_path / f"file.partial.{'0' * 12}")
+    save_seeded(tmp_path / "file", 2, 0)
+    assert pulled.exists()
+
+
+def test_a_writer_that_nobody_saw_in_time_clears_the_mark_of_a_deletion(tmp_path, monkeypatch):
+    mark = tmp_path / ".file.deleted-in-vain"
+    monkeypatch.setattr(writers, "tidy", lambda _: mark.touch())
+    save_seeded(tmp_path / "file", 1, 0)
+    assert not mark.exists()

@@ -174,6 +174,7 @@ class Draft:
             renaming = functools.partial(writers.turn, self._target, ".renaming")
             with writers.turn(self._target):  # It only holds back writers that are short of room.
                 placed = retention.place(self._path, self._target, *terms, renaming)
+            history.note_saved(self._target)  # With no locks, others see this writer only now.
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
             raise StorageFailed(

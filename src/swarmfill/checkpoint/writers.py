@@ -28,6 +28,7 @@ _ABANDONED_S = 3600.0
 """A file system may hide other machines' locks, so a draft that has none may still be in use."""
 _NO_LOCKS = (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP)
 """As from Lustre that is mounted without `flock`, or from NFS with no lock daemon."""
+_last_try: dict[Path, object] = {}
 
 
 def claim(target: Path, shared: bool) -> tuple[Path, IO[Any], bool]:
@@ -201,14 +202,21 @@ def tidy(target: Path, short_of_room: bool = False, run: bytes = b"") -> None:
 
 
 def drop_failed_tries(draft: Path, target: Path) -> None:
-    """Deletes its writer's drafts that this one supersedes, lest failing renames fill the disk."""
-    for path in (each for each in _drafts(target) if each != draft and not _is_shared(each)):
-        with contextlib.suppress(OSError):
-            old, new = Copy.at(path), Copy.at(draft)
-            if old and new and old.contents.witnesses == new.contents.witnesses:
+    """Deletes this process's last draft, lest failing renames fill the disk.
+
+    A failed bid may have renamed that, and a file system with no locks shows no other's as live.
+    """
+    with contextlib.suppress(OSError, ValueError):
+        new = Copy(draft)
+        last, _last_try[target] = _last_try.get(target), _identity(new)
+        for path in {*_drafts(target)} - {draft}:
+            if (old := Copy.at(path)) and _identity(old) == last and supersedes(new, old):
                 with _lock(path, os.O_RDONLY, if_possible=True):
-                    if supersedes(new, old):
-                        path.unlink()
+                    path.unlink()
+
+
+def _identity(draft: Copy) -> object:
+    return draft.stat.st_ino, draft.contents.written_ms, draft.contents.root
 
 
 def give_name(draft: Path, target: Path) -> None:
