@@ -1,6 +1,6 @@
-# A fine-tune with the main job's settings gave that job up
+# After a fine-tune with a closed job's settings, that job must be restored by hand
 
-Subject: Operators. Rank 3. Fixed.
+Subject: Operators. Rank 3. Limit.
 
 **Found by** an independent test, by a model.
 
@@ -8,8 +8,8 @@ Subject: Operators. Rank 3. Fixed.
 
 **Cause.** The file `entered` is kept for each certificate and port, or for each `handover_folder`, so it does not tell two jobs apart that run in turn. It outlasts the first save of the run that it was meant to protect until then.
 
-**Fix.** A worker records the folders in which it has saved a line that a person began. At a restart, it tells the others if the job's own folder is not among them, and nobody's `entered` then counts for that line. A fine-tune that never saves, or that saves in the job's own folder, leaves the same files as going back does. The job then waits, and says to restore by hand.
+**Tried, and undone.** In 33527c45 each worker recorded the folders in which it had saved such a run, and one that had saved only elsewhere gave nothing up. An independent test then went back after a loss spike, saved once to `best/`, and crashed. The job restored the ruined run in silence, which is worse than a wait.
 
-**Cost.** One small synced file at the first save to each folder, and one small read at each later save, only in such a line.
+**Why it stays.** That story and the fine-tune make the same calls with the same settings, and leave the same files. Only a person knows which was meant. The job now names both choices, and the changelog says to give a side job its own port and `handover_folder`.
 
-**Test.** `tests/ops/test_going_back.py::test_a_job_restarts_after_a_fine_tune_with_the_same_settings`
+**Test.** `tests/ops/test_going_back.py::test_a_run_that_saved_only_elsewhere_makes_the_job_ask`, and an expected failure in `tests/known/test_handovers.py`

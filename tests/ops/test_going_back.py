@@ -1,19 +1,18 @@
-"""A person's choice of an earlier state is waited for, and counts only for its own job."""
+"""A person's choice of an earlier state is waited for, and is never undone in silence."""
 
 import asyncio
 import dataclasses
-import random
 import time
 
 import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.descent import Descent
-from swarmfill.ops import notes, places, wire
+from swarmfill.ops import notes, wire
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import starts
 from tests.ops.runs import run as run
+from tests.ops.waiters import StillWaiting
 from tests.ops.waiters import alone as alone
 from tests.ports import free_address
 
@@ -47,7 +46,7 @@ def test_a_closed_jobs_founder_does_not_found_within_the_handovers_wait(run, tmp
 
 
 @pytest.mark.parametrize("has_folder", [False, True])
-def test_a_job_restarts_after_a_fine_tune_with_the_same_settings(run, alone, tmp_path, has_folder):
+def test_a_run_that_saved_only_elsewhere_makes_the_job_ask(run, alone, tmp_path, has_folder):
     config = alone if has_folder else dataclasses.replace(alone, handover_folder=None)
     (side := tmp_path / "fine-tune").mkdir()
     with run.found("a") as worker:
@@ -56,26 +55,7 @@ def test_a_job_restarts_after_a_fine_tune_with_the_same_settings(run, alone, tmp
         worker.save(run.file)
     with swarmfill.found({}, id, config, step=swarmfill.restore({}, early)) as worker:
         worker.save(side / "out")
+    with pytest.raises(StillWaiting, match=r"has step 1 .* If it was another job"):
+        swarmfill.should_restore(config, run.file)
+    swarmfill.found({}, id, config, step=swarmfill.restore({}, run.file)).close()
     assert swarmfill.should_restore(config, run.file)
-
-
-def test_a_line_is_this_jobs_once_it_has_been_saved_in_its_folder(tmp_path):
-    own, chosen = tmp_path / "job/checkpoint", Descent("new", 0, ("old",))
-    assert not places.side_line(tmp_path, own)
-    places.note_save(tmp_path, chosen, "s3://bucket/best")
-    assert places.side_line(tmp_path, own) == "new"
-    assert not places.side_line(tmp_path, None)
-    for each in own.with_name("best"), *(tmp_path / f"{step}/file" for step in range(40)):
-        places.note_save(tmp_path, chosen, each)
-        assert not places.side_line(tmp_path, own)
-
-
-def test_a_damaged_record_of_places_raises_nothing(tmp_path):
-    dice, chosen = random.Random(0), Descent("new", 0, ("old",))
-    places.note_save(tmp_path, chosen, "s3://bucket/job")
-    (file,) = tmp_path.iterdir()
-    sound = file.read_bytes()
-    for _ in range(500):
-        start, end = sorted(dice.sample(range(len(sound)), 2))
-        file.write_bytes(sound[:start] + dice.randbytes(dice.randrange(4)) + sound[end:])
-        assert isinstance(places.side_line(tmp_path, "s3://bucket/job"), str)

@@ -116,11 +116,10 @@ def _advice(stopped: dict[str, GroupStatus], waiters: Sequence[Empty]) -> Decisi
     )
 
 
-def _entered(waiters: Sequence[Empty]) -> list[Origin]:
+def _entered(waiters: Iterable[Empty]) -> list[Origin]:
     """The last run of each, which may not have lived to save. The latest choice comes first."""
-    elsewhere = {each.side_line for each in waiters}
-    runs = {x.entered for x in waiters if x.entered and line_of(x.entered) not in elsewhere}
-    return sorted(runs, key=lambda each: (-len(each.descent.given_up), each.run))
+    runs = filter(None, (each.entered for each in waiters))
+    return sorted({*runs}, key=lambda each: (-len(each.descent.given_up), each.run))
 
 
 def _as_source(state: Saved, entered: Iterable[Origin]) -> Saved:
@@ -153,7 +152,8 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
     known: dict[str, OfRun] = {line_of(each): each for each in entered}
     known |= {line_of(state): state for _, state in held}
     unsaved = [known[line] for line in known.keys() - {line_of(state) for _, state in usable}]
-    usable = [x for x in usable if not any(_displaces(line, x.state) for line in unsaved)]
+    left = [x for x in usable if any(_displaces(line, x.state) for line in unsaved)]
+    usable = [each for each in usable if each not in left]
     distinct = {(x.run, x.step, x.descent, x.time_ms): x for _, x in usable}.values()
     last = [x for x in usable if not any(is_later(each, x.state) for each in distinct)] or usable
     best = max(last, key=lambda each: _worth(each, last), default=None)
@@ -165,6 +165,13 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
     readers = {x.key: x for x in sorted(filter(None, needed), key=lambda each: each.fitness)}
     if unread := [each for each in readers.values() if each.state.flaws is None]:
         return Decision(f"{unread[0]}, and is checking it", unread=unread)
+    if left and not usable:
+        return Decision(
+            f"{max(left, key=lambda each: _worth(each, left))}, but that was given up for a run "
+            "that somebody restored by hand, and that has no sound checkpoint here. To go back, "
+            "restore that run's file by hand again. If it was another job, such as a fine-tune, "
+            "restore this one's checkpoint by hand"
+        )
     if not (best and chosen):
         bad = max(held, key=lambda each: (each.flaws != Flaws(), each.state.role == "current"))
         return Decision(

@@ -47,9 +47,8 @@ class Waiter:
         can_found: bool,
         voter: Voter | None = None,
         entered: Origin | None = None,
-        side_line: str = "",
     ) -> None:
-        self._entered, self._side_line = entered, side_line
+        self._entered = entered
         self._credentials, self._read, self._can_found = credentials, read_states, can_found
         self._addresses, self._voter = sorted({*config.neighbors}), voter
         self._life, self._claims, self._has_read = secrets.randbits(63), False, False
@@ -100,7 +99,7 @@ class Waiter:
         others = tuple(each for each in self._states if each is not saved)
         own = self._credentials.name, self._life, neighbors, saved, self._can_found, self._claims
         ballot = self._voter.ballot if self._voter else None
-        return Empty(*own, others, ballot, self._objection, self._entered, self._side_line)
+        return Empty(*own, others, ballot, self._objection, self._entered)
 
     def _goes_on_from_handover(self, answers: looking.Answers) -> bool:
         """A trainer with a copy loads that while it waits. The others can vote from here."""

@@ -135,8 +135,6 @@ class Empty(Message, frozen=True):
     """A choice that a person must make before anybody restores."""
     entered: Origin | None = None
     """Its last run, if that had given up another."""
-    side_line: Text = ""
-    """A line that it has saved, but never in this job's place. That was another job."""
 
     @property
     def states(self) -> tuple[Saved, ...]:

@@ -32,7 +32,7 @@ from swarmfill.errors import (
 from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import notes, places
+from swarmfill.ops import notes
 from swarmfill.shortage import is_shortage
 from swarmfill.state import condition
 from swarmfill.state.layout import Capture, State
@@ -369,8 +369,6 @@ class Engine:
         saved = self.rescue.save(path, bool(self.life.stalled), self.life.standing_by, is_last)
         self.sidecar.tell(pipe.Saved(time.time()))
         notes.note_saved(notes.folder_of(self._config, self.life.name))
-        home = notes.home_of(self._config, self.life.name)
-        places.note_save(home, self.descent_of(self.life.run or b""), path)
         return saved
 
     def read(self, reader: Callable[[Capture], T]) -> T:

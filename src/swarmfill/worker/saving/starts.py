@@ -17,7 +17,7 @@ from swarmfill.config import Config
 from swarmfill.descent import Dated, Descent, choosing
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.ops import notes, places
+from swarmfill.ops import notes
 from swarmfill.ops.choosing import Decision
 from swarmfill.ops.restart import ENTER, Waiter
 from swarmfill.ops.voting import Voter
@@ -44,15 +44,14 @@ class ClosedJob(NamedTuple):
         folder, voter = notes.folder_of(config, credentials.name), None
         if folder and (note := notes.read(folder)):
             voter = Voter(folder, note, credentials, (folder / note.file).is_file())
-        holdings, home = Holdings(self.checkpoint, folder), notes.home_of(config, credentials.name)
+        holdings = Holdings(self.checkpoint, folder)
         waiter = Waiter(
             config,
             credentials,
             lambda wanted: in_background(lambda: holdings.read(wanted)),
             self.can_found,
             voter,
-            notes.last_run(home),
-            places.side_line(home, self.checkpoint),
+            notes.last_run(notes.home_of(config, credentials.name)),
         )
         with self.listen(config) as listening:
             return run(waiter.run(listening))
