@@ -17,8 +17,7 @@ A linear checksum of quantized rows needs each owner's rounding residue, which c
 at 31 GB/s. A leader no longer proposes before it has every contributor's checksum.
 
 **What remains.** A float32 change under 5e-7 × (members + 3) × the sum of the weighted gradients' norms passes for rounding. With five
-members and a million values that is 0.4% of a typical value, and with 160 and 100 million it is 80%, or more where gradients cancel. Also
-unseen are a flip before the sidecar first reads a gradient, and one inside a quantized addition. Each is a wrong result of arithmetic that
-only one machine does, like a flip while the gradient is computed, and only doing all of that twice could show it.
+members and a million values that is 0.4% of a typical value, and with 160 and 100 million it is 80%, or more where gradients cancel. That is
+[a limit](slight-flip-in-a-sum-is-applied.md). A flip in a waiting gradient, or inside a quantized addition, [is found too](flip-beside-a-sums-checksums-is-applied.md).
 
 **Test.** `tests/group/test_flipped_sums.py`

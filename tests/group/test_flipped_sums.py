@@ -3,13 +3,16 @@
 import functools
 import types
 
+import msgspec
 import numpy as np
 import pytest
 import uvloop
 
+from swarmfill import _native
 from swarmfill.group import events
 from swarmfill.group.allreduce import checksums, sums
 from swarmfill.group.io import exchanger
+from swarmfill.updates import gradients
 from tests.group import rig
 
 TOTAL = 1 + 4 + 9
@@ -138,7 +141,12 @@ def flip_in_waiting_rows(monkeypatch, flip):
     monkeypatch.setattr(exchanger.SumJob, "add", added)
 
 
-@pytest.mark.parametrize("spoil", [flip_in_an_owner, flip_in_waiting_rows])
+def flip_in_an_addition(monkeypatch, flip):
+    add_up = _native.add_up
+    monkeypatch.setattr(_native, "add_up", lambda out, *rest: add_up(out, *rest) or flip(out))
+
+
+@pytest.mark.parametrize("spoil", [flip_in_an_owner, flip_in_waiting_rows, flip_in_an_addition])
 def test_the_lowest_bit_of_a_quantized_sum_is_found(tmp_path, monkeypatch, caplog, spoil):
     pending, rows = [], (b"\x80\x3f" + b"\xf0" * 32) * 20_000
 
@@ -164,6 +172,39 @@ def test_the_lowest_bit_of_a_quantized_sum_is_found(tmp_path, monkeypatch, caplo
         rig, "events", types.SimpleNamespace(**vars(events) | {"Contribute": quantized})
     )
     spoil(monkeypatch, flip)
+    uvloop.run(play())
+    assert caplog.text.count("cannot have given") == 1
+
+
+@pytest.mark.parametrize(
+    ("reduction", "striped_bytes"), [("mean", events.STRIPED_BYTES), ("mean", 4), ("quantized4", 4)]
+)
+def test_the_lowest_bit_of_a_gradient_that_waits_for_its_sum_is_found(
+    tmp_path, monkeypatch, caplog, reduction, striped_bytes
+):
+    pending, rows = [], (b"\x80\x3f" + b"\xf0" * 32) * 100
+
+    def given(step, weight, _):
+        gradient = np.ones(1000) if reduction == "mean" else rows
+        made = gradients.contribution(gradient, weight, step, reduction)
+        payload = bytearray(made.payload)
+        payload[4] ^= pending.pop() if pending else 0
+        return msgspec.structs.replace(made, payload=bytes(payload), root=b"alike")
+
+    async def play():
+        group = rig.Group(tmp_path)
+        workers = await group.found(3, reduction, striped_bytes=striped_bytes)
+        assert "cannot have given" not in caplog.text
+        pending.append(1)
+        await group.until(lambda: not pending)
+        await group.train(workers)
+        await group.train(workers)
+        for worker in workers:
+            worker.kill()
+
+    monkeypatch.setattr(
+        rig, "events", types.SimpleNamespace(**vars(events) | {"Contribute": given})
+    )
     uvloop.run(play())
     assert caplog.text.count("cannot have given") == 1
 

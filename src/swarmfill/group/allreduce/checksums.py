@@ -15,6 +15,7 @@ from collections.abc import Collection
 import xxhash
 
 from swarmfill import _native
+from swarmfill.group.events import Contribute
 from swarmfill.group.log.records import Payload
 
 Entry = tuple[float, float]
@@ -22,6 +23,17 @@ Entry = tuple[float, float]
 _ROUNDING = 8 * 2.0**-24
 """Of the norm, for each rounding. By Hoeffding's bound, under 3e-14 of all signs give more."""
 _UNDERFLOW = 1e-30
+
+
+def digest(payload: Payload) -> bytes:
+    hasher = xxhash.xxh3_64()
+    hasher.update(payload)  # Unlike the one-shot call, it lets other threads run.
+    return hasher.digest()
+
+
+def vouched(entry: Entry, given: Contribute) -> Entry:
+    """The entry that was just made of a gradient. If that had changed, one that nothing cancels."""
+    return (math.inf, 0.0) if given.digest and digest(given.payload) != given.digest else entry
 
 
 def of_values(values: Payload, weight: float = 1.0, start_bytes: int = 0) -> Entry:

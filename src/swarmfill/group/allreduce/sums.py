@@ -83,7 +83,8 @@ class Sum:
         striped = total._mean and len(payload) >= striped_bytes
         piece: Payload = b"" if striped else payload
         if total._mean and piece:
-            total.checksums = {rank: checksums.of_values(payload, contribution.weight)}
+            entry = checksums.of_values(payload, contribution.weight)
+            total.checksums = {rank: checksums.vouched(entry, contribution)}
             if contribution.weight != 1:
                 piece = _scaled(payload, contribution.weight)
         length = contribution.length if flaw else len(payload)

@@ -313,8 +313,9 @@ class Exchanger:
         stirred, hashed_bytes = job.stirred, 0
         most_bytes = _HASHED_BYTES - _HASHED_BYTES % UNIT_BYTES[job.exchange.reduction]
         look_s = min(_LOOK_S_PER_BYTE * len(job.update), _LONGEST_LOOK_S)
-        adding = hashing = None
+        adding = checking = hashing = None
         stripes: list[int] = []
+        unchecked: list[int] = []
 
         def beside(work: Callable[[Any], None], given: object) -> asyncio.Future[None]:
             future = loop.run_in_executor(None, work, given)
@@ -332,17 +333,22 @@ class Exchanger:
                 for stripe in stripes:
                     job.worked_bytes += duties[stripe].stop - duties[stripe].start
                     circuit.summed(stripe)
+                unchecked += () if job.in_place else stripes
             if not adding and (stripes := circuit.sums(_SUMS_AT_ONCE)):
                 adding = beside(job.add, stripes)
             job.measure()
             self._ship()
+            if checking and checking.done():
+                checking = checking.result()
+            if unchecked and not checking:  # The stripes travel meanwhile.
+                checking, unchecked = beside(job.check, unchecked), []
             if hashing and hashing.done():
                 hashing = hashing.result()
             whole_bytes = duties[circuit.whole_stripes - 1].stop if circuit.whole_stripes else 0
             if not hashing and (size := min(whole_bytes - hashed_bytes, most_bytes)):
                 hashing = beside(job.hash, job.update[hashed_bytes : hashed_bytes + size])
                 hashed_bytes, job.worked_bytes = hashed_bytes + size, job.worked_bytes + size
-            if not hashing and hashed_bytes == len(job.update) and entering.done():
+            if not (hashing or checking) and hashed_bytes == len(job.update) and entering.done():
                 entering.result()
                 break
             if look_s >= 0.001 and not adding and whole_bytes < len(job.update):

@@ -58,6 +58,8 @@ class SumJob:
             for name in duty.feeders:
                 self.places[stripe, name], size = size, size + duty.stop - duty.start
         self.staging = staging if size <= len(staging) <= 2 * size else allocate(size * 5 // 4 + 1)
+        longest = 0 if self.in_place else max(duty.stop - duty.start for duty in exchange.duties)
+        self._second = allocate(longest + 1)
         # Once only: making one waits for every page fault in it, and streams will cause many.
         terms = update if self.in_place else self.staging
         self._totals, self._terms = (_native.Memory([each], True) for each in (update, terms))
@@ -190,9 +192,10 @@ class SumJob:
         if own is None:
             self._given = 0.0, 0.0
         elif self.in_place:
-            self._given = checksums.of_values(own.payload, own.weight)
+            self._given = checksums.vouched(checksums.of_values(own.payload, own.weight), own)
         else:
-            self._given = self._hash_stripes(memoryview(own.payload), 0, len(self.update)), 0.0
+            amount = self._hash_stripes(memoryview(own.payload), 0, len(self.update))
+            self._given = checksums.vouched((amount, 0.0), own)
 
     def _hash_stripes(self, rows: memoryview, start: int, stop: int) -> int:
         """Those that end in this range."""
@@ -203,18 +206,29 @@ class SumJob:
         )
 
     def add(self, stripes: list[int]) -> None:
-        own, bits = self.exchange.contribution, VALUE_BITS[self.exchange.reduction]
         for stripe in stripes:
-            start, stop, _, feeders, _ = self.exchange.duties[stripe]
-            terms = [(memoryview(own.payload)[start:stop], own.weight)] if own else []
-            for name in feeders:
-                place = self.places[stripe, name]
-                terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
-            _native.add_up(self.update[start:stop], terms, bits, self.exchange.step)
-            if not self.in_place:
-                self._added += checksums.of_rows(self.update[start:stop], stripe)
-                self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
-                self._adds_left -= 1
+            start, stop = self.exchange.duties[stripe][:2]
+            self._add_up(stripe, self.update[start:stop])
+
+    def check(self, stripes: list[int]) -> None:
+        """Enters the hash of a second sum, so a fault in either leaves the entries unbalanced."""
+        for stripe in stripes:
+            start, stop = self.exchange.duties[stripe][:2]
+            terms = self._add_up(stripe, again := self._second[: stop - start])
+            self._added += checksums.of_rows(again, stripe)
+            self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
+            self._adds_left -= 1
+
+    def _add_up(self, stripe: int, out: memoryview) -> list[tuple[memoryview, float]]:
+        """Returns the terms, with their weights."""
+        own, bits = self.exchange.contribution, VALUE_BITS[self.exchange.reduction]
+        start, stop, _, feeders, _ = self.exchange.duties[stripe]
+        terms = [(memoryview(own.payload)[start:stop], own.weight)] if own else []
+        for name in feeders:
+            place = self.places[stripe, name]
+            terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
+        _native.add_up(out, terms, bits, self.exchange.step)
+        return terms
 
     def hash(self, total: memoryview) -> None:
         """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
