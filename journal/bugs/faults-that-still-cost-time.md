@@ -12,7 +12,6 @@ Subject: Views. Rank 4. Open.
 | At the end of the data, the others idle for 5 s before they take a lagging member's batches. | [A lagging member](lagging-member-keeps-its-batches.md) |
 | If most trainers hang, the wait is still long if only newcomers or workers that give `None` have finished, and in a run's first step. | [Hangs](most-trainers-hang-for-half-a-minute.md) |
 | A joiner waits while other joiners take the donors' room. | [Admission](joiner-waits-a-step-for-admission.md) |
-| A shortage of descriptors that begins as a join starts can end it. | [Descriptors](join-fails-in-a-shortage-of-descriptors.md) |
 | A joiner with another schedule, or one that is not plain values, plays its scheduler through the whole run. | [Schedules](streaming-join-grows-with-run.md) |
 
 **Test.** A case of `tests/transfer/test_stays.py::test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds` shows the first. The others have none.

@@ -8,7 +8,7 @@ Subject: States. Rank 3. Fixed.
 
 **Cause.** The readers of the credentials, the settings and a handover's note took every `OSError` for a fault of the file. The start of the sidecar and the pull opens about 20 descriptors, and waited for none.
 
-**Fix.** The three readers wait out a shortage, and raise its own error if it lasts. A worker waits until 24 descriptors are free before it starts its sidecar. A shortage that begins within that start still ends the join.
+**Fix.** The three readers wait out a shortage, and raise its own error if it lasts. A worker waits until 24 descriptors are free before it starts its sidecar. A shortage that begins within that start [is waited out too](shortage-within-a-start-ends-the-join.md).
 
 **Cost.** Each start opens and closes 24 descriptors.
 

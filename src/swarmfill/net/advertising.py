@@ -15,6 +15,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import quote
 
+from swarmfill import shortage
 from swarmfill.net import address as addresses
 from swarmfill.net import names
 
@@ -46,9 +47,19 @@ def labelled(address: str, worker: str) -> str:
     return f"{address}#{quote(worker)}"
 
 
+@contextlib.contextmanager
+def _if_possible() -> Iterator[None]:
+    """A shortage is raised, or it would leave the worker with a worse address for good."""
+    try:
+        yield
+    except OSError as error:
+        if shortage.is_shortage(error):
+            raise
+
+
 def _source(family: socket.AddressFamily, target: tuple[str, int]) -> str | None:
     """The kernel picks it for a datagram socket, which sends nothing."""
-    with contextlib.suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as sock:
+    with _if_possible(), socket.socket(family, socket.SOCK_DGRAM) as sock:
         if family == socket.AF_INET6:  # A temporary address would lapse within days.
             with contextlib.suppress(OSError):
                 sock.setsockopt(
@@ -62,7 +73,7 @@ def _source(family: socket.AddressFamily, target: tuple[str, int]) -> str | None
 
 def _lasting_ipv6() -> Iterator[str]:
     """Those of the default route's device first."""
-    with contextlib.suppress(OSError):
+    with _if_possible():
         routes = [line.split() for line in Path("/proc/net/ipv6_route").read_text().splitlines()]
         defaults = {row[-1] for row in routes if not int(row[1], 16)}
         rows = [line.split() for line in Path("/proc/net/if_inet6").read_text().splitlines()]
@@ -73,7 +84,7 @@ def _lasting_ipv6() -> Iterator[str]:
 
 def _routed() -> Iterator[str]:
     """The IPv4 addresses of the devices that have routes, the default route's first."""
-    with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as sock:
+    with _if_possible(), socket.socket(type=socket.SOCK_DGRAM) as sock:
         routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
         for device, *_ in sorted(routes, key=lambda row: (int(row[7], 16) > 0, int(row[6]))):
             with contextlib.suppress(OSError):

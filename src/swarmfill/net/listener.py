@@ -11,6 +11,7 @@ import resource
 import socket
 from collections.abc import Awaitable, Callable, Iterator
 
+from swarmfill import shortage
 from swarmfill.errors import AddressUnavailable, ConfigError, CredentialsError, ProtocolError
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, tcp, tuning
@@ -75,6 +76,8 @@ def _blaming(address: str) -> Iterator[None]:
     try:
         yield
     except (OSError, ValueError) as error:
+        if shortage.is_shortage(error):
+            raise
         kind = AddressUnavailable if getattr(error, "errno", 0) in _PASSING else ConfigError
         raise kind(f"Cannot listen on {address}: {error}.") from None
 

@@ -68,7 +68,7 @@ class Launcher:
         self._way_askers: dict[str, deque[Callable[[str, float], None]]] = {}
         self._lingered_at = 0.0
         self._heirs_step: int | None = None
-        self._has_left = self._leaves_copy = False
+        self._has_left = self._leaves_copy = self._is_closing = False
         self._parted = threading.Event()
         """Set when the sidecar has ended, or stays on only to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
@@ -76,16 +76,19 @@ class Launcher:
         if leaving := _leaving.pop(addresses.parse(config.listen)[1], None):
             leaving.join()
         shortage.await_descriptors()
-        forks.open_standard_streams()
-        listening = reserve(config.listen)
-        with forks.gate:
-            self._port = forks.private(listening.dup())
+        # That leaves room to finish. A shortage may still begin at any of these calls.
+        patiently = shortage.patiently
+        patiently(forks.open_standard_streams)
+        listening = patiently(lambda: reserve(config.listen))
+        self._port = patiently(lambda: _duplicate(listening))
         port = self._port_number = listening.getsockname()[1]
-        self.address = config.advertise or advertised(config.listen, port, config.neighbors)
-        self._commands, far_commands = pipe.pair()
-        self._notices, far_notices = pipe.pair()
-        self.reader_channel, far_reader = pipe.pair(socket.SOCK_SEQPACKET)
-        loans, far_loans = pipe.pair(socket.SOCK_SEQPACKET)
+        self.address = config.advertise or patiently(
+            lambda: advertised(config.listen, port, config.neighbors)
+        )
+        self._commands, far_commands = patiently(pipe.pair)
+        self._notices, far_notices = patiently(pipe.pair)
+        self.reader_channel, far_reader = patiently(lambda: pipe.pair(socket.SOCK_SEQPACKET))
+        loans, far_loans = patiently(lambda: pipe.pair(socket.SOCK_SEQPACKET))
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._process: Future[subprocess.Popen[bytes]] = Future()
         self._reader = threading.Thread(target=self._read, name="swarmfill-news", daemon=True)
@@ -238,6 +241,7 @@ class Launcher:
     def close(self) -> None:
         """Waits while the sidecar leaves the group. If that takes long, the program goes on, since
         it may have a file to save, and only its exit, or another worker on this port, waits."""
+        self._is_closing = True
         self._port.close()
         _hang_up(self._commands)
         began = time.monotonic()
@@ -270,13 +274,15 @@ class Launcher:
         self._lender.close()
 
     def _launch(self, sockets: list[socket.socket]) -> None:
+        shortage.give_up_when(lambda: self._is_closing)
         try:
             with contextlib.ExitStack() as ours, contextlib.ExitStack() as theirs:
                 descriptors = [theirs.enter_context(each).fileno() for each in sockets]
-                line, far_line = os.pipe()
+                line, far_line = shortage.patiently(os.pipe)
                 ours.callback(os.close, line)
                 theirs.callback(os.close, far_line)
-                self._process.set_result(process := _spawn([far_line, *descriptors]))
+                process = shortage.patiently(lambda: _spawn([far_line, *descriptors]))
+                self._process.set_result(process)
                 theirs.close()
                 with self._guard("watch"):
                     self._fail(lifeline.watch(line, process))
@@ -350,6 +356,11 @@ class Launcher:
                 self._uncrowded.clear()
             else:
                 self._uncrowded.set()
+
+
+def _duplicate(sock: socket.socket) -> socket.socket:
+    with forks.gate:
+        return forks.private(sock.dup())
 
 
 def _hang_up(sock: socket.socket) -> None:
