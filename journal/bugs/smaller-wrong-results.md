@@ -6,9 +6,7 @@ Subject: Training. Rank 2. Open.
 
 | what still happens | entry |
 | --- | --- |
-| A standby's metric `lagging` leaves out members whose trainers hang. | [An idle worker](status-hides-idle-worker.md) |
 | The rounding error of a worker's last offers is lost when it goes. | [Used samples](streaming-loses-used-samples.md) |
 | A reset zeroes the changed state of a third party's optimizer that had stepped before the adapter was built. | [A fresh optimizer](fresh-optimizer.md) |
-| If two runs train apart, a joiner ignores one that answers only after its pull has begun to write. | [Two runs](joiner-mixes-two-live-runs.md) |
 
 **Test.** None.

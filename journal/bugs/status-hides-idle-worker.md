@@ -12,7 +12,7 @@ misses no step. Only the adapter's own notes say that it hangs.
 lagging. A standby has no such thread, so the command also asks a member that trains. Putting it in
 the log's records lost, since that changes the protocol for a view.
 
-**Cost.** One small message to the sidecar in each step. A standby's own metric still does not count
-such members.
+**Cost.** One small message to the sidecar in each step. A standby's own metric
+[now counts such members too](standbys-metric-misses-a-hung-trainer.md).
 
 **Test.** `tests/torch/schemes/test_streaming.py::test_status_calls_a_hung_trainer_lagging_until_it_is_back`

@@ -406,3 +406,17 @@ def test_of_two_runs_that_train_only_that_with_more_proven_members_is_heard(orde
         former = {"run": b"former", "size": 1, "step": 300} if name == "a" else {}
         answer(roster, name, **former)
     assert roster.run == b"run" and sorted(each.name for each in roster.open) == ["b", "c"]
+
+
+@pytest.mark.parametrize(("size", "step", "wins"), [(3, 1, True), (2, 9, True), (1, 9, False)])
+def test_a_run_that_answers_during_the_pull_is_weighed_once_by_the_same_rule(
+    monkeypatch, size, step, wins
+):
+    monkeypatch.setattr(wire, "GROUP_PROTOCOL", 0)  # As `answer` has it.
+    roster = start("abc", trains=True)
+    answer(roster, "a", size=2, step=5)
+    roster.run = b"run"
+    answer(roster, "b", size, step, run=b"late")
+    answer(roster, "a", size=1, step=5)
+    answer(roster, "c", size, step, run=b"late")
+    assert roster.rival == ((b"late", "b") if wins else None)

@@ -20,7 +20,7 @@ from torch import nn
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import wire
+from swarmfill.ops import metrics, wire
 from swarmfill.outer import last_word, progress
 from swarmfill.outer.header import Header
 from swarmfill.outer.passes import Passes
@@ -542,6 +542,32 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, counts("w1"))
             wait_for(lambda: all(lagging() == ["w1"] for _ in range(20)))
             hung.until(worker, lambda _: not lagging())
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_a_standbys_metric_counts_a_hung_trainer_as_lagging(configs, scheme):
+    hung, spare = Trainer(), Trainer()
+    for each in (hung, spare):
+        each.replica = scheme(each.model, each.optimizer, inner_steps=6)
+
+    def lagging():
+        keys = Credentials.load(configs[2].credentials)
+        seen = asyncio.run(wire.ask(standby.core.address, keys, wire.AskStatus(), wire.Status))
+        (family,) = (each for each in metrics.families(seen) if each.name.endswith("_lagging"))
+        return family.samples[0].value
+
+    with (
+        hung.replica.found(configs[0]) as worker,
+        spare.replica.standby(configs[1]) as standby,
+        ThreadPoolExecutor(1) as thread,
+    ):
+        thread.submit(standby.wait)
+        try:
+            hung.run(worker, 8)
+            wait_for(lambda: all(lagging() == 1 for _ in range(20)))
+            hung.until(worker, lambda _: not lagging())
+        finally:
+            standby.core.interrupt()
 
 
 @pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])

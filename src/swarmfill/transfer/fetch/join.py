@@ -68,7 +68,10 @@ class Restart(Exception):
 
 
 class RunReplaced(JoinRefused):
-    """The run that was being loaded has stopped for good, and another goes on in its place."""
+    """The run that was being loaded has stopped for good, or a stronger one has answered late."""
+
+    rival: tuple[bytes, str] | None = None
+    """As in `Roster`."""
 
 
 class NotYet(JoinRefused):
@@ -330,6 +333,13 @@ class Join:
                 yield from outside(lambda: self._calls.progressed(progress))
             finally:
                 self._held_since = math.inf
+        self._require_no_rival()
+
+    def _require_no_rival(self) -> None:
+        if self.roster.rival:
+            replaced = RunReplaced("a neighbor trains in a larger or longer run", self.changed)
+            replaced.rival = self.roster.rival
+            raise replaced
 
     # What differs between pulls.
 
@@ -348,6 +358,7 @@ class Join:
     def _review(self) -> None:
         """Raises `JoinRefused` once it is clear that nobody will serve."""
         roster, now = self.roster, self.now
+        self._require_no_rival()
         if roster.replaced:
             raise RunReplaced("its run has stopped, and a neighbor is in another", self.changed)
         if self._planner and self._ledger.landed:

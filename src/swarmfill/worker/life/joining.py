@@ -54,6 +54,8 @@ class Joining:
                 if not isinstance(refusal, RunReplaced):
                     raise JoinRefused(refusal.reason, changed) from None
                 trouble, life.run, life.step = Reload(refusal.reason), None, 0
+                if refusal.rival:  # Left to choose again, the pull would again begin without it.
+                    life.run, trouble.sources = refusal.rival[0], refusal.rival[1:]
                 log.warning("Pulling the state again: %s.", trouble)
             except Reload as reload:
                 trouble = reload
