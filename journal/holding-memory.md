@@ -28,7 +28,7 @@ What remains:
 
 - Shared memory gets no second owner, because PyTorch recognizes it by its deleter and would share it
   anew, away from the other processes. It is marked as not resizable; growing it crashes PyTorch 2.13 in
-  any case. Sharing it a second time under another sharing strategy, during a read, is not guarded.
+  any case. Each read [maps it a second time](bugs/sharing-again-crashes-a-read.md).
 - Device memory gets none either, because `record_stream` skips a foreign deleter. It is read through
   PyTorch's own copies, and recorded on the side stream.
 - A storage that is empty when a read begins is an error that says so.

@@ -1,13 +1,15 @@
-# Sharing a tensor again under another strategy can crash a read
+# Sharing a tensor again under another strategy could crash a read
 
-Subject: Training. Rank 3. Open.
+Subject: Training. Rank 3. Fixed.
 
-**Found by.** A model that read what the journal admits.
+**Found by.** A model that read what the journal admitted.
 
-**How it shows.** A program shares its model's memory, changes PyTorch's sharing strategy, and sends the model to another process while a joiner reads it. The trainer dies of a segmentation fault.
+**How it showed.** A program shared its model's memory, changed PyTorch's sharing strategy, and sent the model to another process while a joiner read it. The trainer died of a segmentation fault.
 
-**Cause.** [Shared memory gets no second owner](../holding-memory.md), and PyTorch unmaps it.
+**Cause.** [Shared memory gets no second owner](../holding-memory.md), and PyTorch unmapped it.
 
-**Tried.** Nothing. A second mapping would take a descriptor for each tensor during every read.
+**Fix.** Each read maps that memory a second time with `mremap`, which takes no descriptor. A file's private mapping, which PyTorch also calls shared, gets a second owner. Mappings are not kept between reads, since other shared memory could take the same address. If the kernel has no room for one, the memory is read where it lies.
 
-**Test.** `tests/known/test_adapter.py::test_a_read_outlives_a_tensor_that_is_shared_under_another_strategy`
+**Cost.** Only a model in shared memory pays, with page faults in each read. A hash of 48 MiB took 9.7 ms instead of 3.5, the best of nine on four busy cores.
+
+**Test.** `tests/torch/test_memory.py::test_a_read_outlives_a_tensor_that_is_shared_under_another_strategy`

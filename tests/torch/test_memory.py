@@ -1,8 +1,12 @@
 """Training may move or resize a tensor's memory while another thread reads or fills it."""
 
 import ctypes
+import gc
+import os
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -13,7 +17,7 @@ from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import TorchState
 from swarmfill.torch.state.stream import TensorLoad
 from swarmfill.transfer import root_of
-from tests.torch.support import Net, bits
+from tests.torch.support import Net, bits, send
 
 MOVES = {
     "share": lambda tensor: tensor.share_memory_(),
@@ -92,3 +96,34 @@ def test_audits_that_race_with_moves_all_give_the_same_root(request):
             assert set(roots) == {expected}
             assert all(param.is_shared() for param in model.parameters())
             assert bits([model.conv.weight]) == before
+
+
+SHARED_AGAIN = """
+import resource, sys, torch, swarmfill.torch
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+path, kind = sys.argv[1:]
+torch.save(ones := torch.ones(1 << 18).share_memory_(), path)
+model = torch.nn.ParameterList([torch.from_file(path, False, 1 << 18) if kind == "file" else ones])
+(buffer,) = swarmfill.torch.TorchState(model).capture().buffers()
+before = bytes(buffer)
+torch.multiprocessing.set_sharing_strategy("file_system")
+torch.multiprocessing.reductions.reduce_storage(model[0].untyped_storage())
+assert bytes(buffer) == before
+"""
+
+
+@pytest.mark.parametrize("kind", ["shared", "file"])
+def test_a_read_outlives_a_tensor_that_is_shared_under_another_strategy(tmp_path, kind):
+    line = [sys.executable, "-c", SHARED_AGAIN, tmp_path / "saved", kind]
+    subprocess.run(line, check=True, timeout=120)
+
+
+def test_a_load_reaches_shared_memory_and_leaves_no_mapping_behind():
+    def mappings():
+        gc.collect()
+        return Path("/proc/self/maps").read_text().count(f"/torch_{os.getpid()}_")
+
+    model = large(0).share_memory()
+    before = mappings()
+    send(TorchState(large(3)), TorchState(model))
+    assert model[0].is_shared() and model[0].eq(3).all() and 0 < mappings() <= before

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import errno
 import itertools
 import math
 import mmap
@@ -25,6 +26,7 @@ from swarmfill.bulk import blocks
 from swarmfill.errors import UnsupportedValue
 from swarmfill.state import pages
 from swarmfill.state.placement import c_strides
+from swarmfill.torch.mappings import mapped_again
 
 _BATCH = 1024
 """So many storages are held in one turn at the interpreter lock, which takes about 1 ms."""
@@ -223,14 +225,34 @@ def _hold(storages: Sequence[torch.UntypedStorage]) -> list[torch.UntypedStorage
         # Shared memory is left out, since with a second owner PyTorch would take it for private.
         # No bytecode runs in this chain, so no thread can share a storage after it was tested.
         batch = storages[start : start + _BATCH]
-        keys, private = itertools.tee(itertools.filterfalse(torch.UntypedStorage.is_shared, batch))
-        pointers = map(ctypes.c_void_p, map(operator.attrgetter("_cdata"), private))
-        owners.update(zip(keys, map(_wrap, map(_co_own, pointers)), strict=True))
-    return [owners[each] if each in owners else _fix_size(each) for each in storages]
+        owners.update(_second_owners(itertools.filterfalse(torch.UntypedStorage.is_shared, batch)))
+    for each in storages:
+        if each not in owners:
+            owners[each] = _hold_shared(each)
+    return [owners[each] for each in storages]
+
+
+def _second_owners(
+    storages: Iterable[torch.UntypedStorage],
+) -> Iterator[tuple[torch.UntypedStorage, torch.UntypedStorage]]:
+    keys, private = itertools.tee(storages)
+    pointers = map(ctypes.c_void_p, map(operator.attrgetter("_cdata"), private))
+    return zip(keys, map(_wrap, map(_co_own, pointers)), strict=True)
+
+
+def _hold_shared(shared: torch.UntypedStorage) -> torch.UntypedStorage:
+    """PyTorch unmaps it when it shares it again under another strategy, even during this call."""
+    address, owner = _fix_size(shared).data_ptr(), shared
+    try:
+        owner = mapped_again(address, shared.nbytes()) if shared.nbytes() else shared
+    except OSError as error:  # With no room for a mapping, it is read where it lies.
+        if error.errno == errno.EINVAL and shared.data_ptr() == address:
+            return next(_second_owners([shared]))[1]  # No other process has it after all.
+    return owner if shared.data_ptr() == address else _hold_shared(shared)
 
 
 def _fix_size(shared: torch.UntypedStorage) -> torch.UntypedStorage:
-    """Only a resize could free shared memory, and PyTorch refuses one once numpy has seen it."""
+    """A resize of shared memory crashes PyTorch, which refuses one once numpy has seen it."""
     if shared.resizable():
         view_of(shared, torch.uint8, 0, (0,), (1,)).numpy()
     return shared
