@@ -1,8 +1,8 @@
 # A joiner's first gradient is dropped unless it calls `ready`
 
-Subject: Views. Rank 4. Open.
+Subject: Views. Rank 4. Limit.
 
-**Found by** a model's comparison of the manual's pages. One says that none is dropped.
+**Found by** a model's comparison of the manual's pages. One said that none is dropped.
 
 **Cause.** A joiner has no rank until its first `commit`, so that nobody waits for a first step that
 compiles. No sample is lost.

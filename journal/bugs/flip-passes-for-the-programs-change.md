@@ -15,7 +15,7 @@ A bit that flips there gives the same bytes as such a change.
 
 **Why no rule serves both.** The worker sees the same memory whether a fault or its program wrote it. To stop would end programs that lower a rate or load new frozen weights, which is ordinary use.
 
-**Tried.** A strict mode, in which every change outside `apply` is damage, was built. The first test below passed with it. But a real lone worker that lowered a rate between two commits stopped with `NotReproducible`. Declarations would do the same to every program that follows today's manual, and as an option they would leave the default as it is. So it was not kept.
+**Tried.** A strict mode, in which every change outside `apply` is damage, was built. The first test below passed with it. But a real lone worker that lowered a rate between two commits stopped with `NotReproducible`. Declarations would do the same to every program that follows today's manual, and as an option they would leave the default as it is. So it was not kept. It also [ends groups whose workers all make one change](data-write-on-every-worker-is-not-refused.md).
 
 Only [between a restore and a founding](flip-after-restore-becomes-the-run.md) is a single flipped bit told from a change.
 `tests/known/test_states.py::test_a_lone_worker_does_not_train_on_a_flipped_bit` and `tests/known/test_states.py::test_a_join_does_not_return_the_only_members_flip` are expected to fail.

@@ -1,6 +1,6 @@
 # A joiner does not take on an array's read-only flag
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Limit.
 
 **Found by** an independent test, by a model, once.
 
@@ -8,6 +8,6 @@ Subject: States. Rank 4. Open.
 
 **Cause.** The flag is not part of the state.
 
-**Tried.** Nothing. A program may also lock an array on one worker only, to guard it, so a load cannot just copy the donor's flags. A value in the state can say what is frozen.
+**Why no rule serves both.** In one program, `apply` locks an array to say that it is frozen, so a joiner must get the flag. In another, only the founder has a guard switched on, and its `apply` locks the array between two writes. The other workers' `apply` just writes, and gives the same bytes, so that joiner would raise if it got the flag. Between two writes both donors have the same bytes and flags, set at the same point, and both joiners were built alike. A value in the state can say what is frozen.
 
 **Test.** `tests/known/test_joins.py::test_a_joiner_takes_on_a_read_only_flag_that_apply_has_set`
