@@ -1,13 +1,17 @@
-# `ndarray.resize` raises on an array of the state
+# `ndarray.resize` raised on an array of a small state
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by** an independent test, by a model.
 
-**How it shows.** In `apply`, `state["w"].resize(n)` raises numpy's `ValueError`, which says to use `np.resize`. At 22d16f27, `refcheck=False` got past that for a small state. It no longer does.
+**How it showed.** In `apply`, `state["w"].resize(n, refcheck=False)` raised numpy's `ValueError`. At 22d16f27 it worked for a state of up to 32 MiB, though [not for a larger one](large-states-array-cannot-be-resized.md).
 
-**Cause.** numpy refuses to move the memory of an array that anything else refers to, even weakly. The library keeps views of the arrays, and since [loads fill locked arrays](repair-detaches-a-locked-array.md) it knows each by a weak reference.
+**Cause.** numpy refuses to resize an array that has a weak reference, and since [loads fill locked arrays](repair-detaches-a-locked-array.md) the library had one to each.
 
-**Tried.** Nothing. Strong references would keep replaced arrays alive. numpy allows `refcheck=False` only for memory that nothing shares, and here the views would be left on freed memory. To know an array by its `id` alone would let a load write into another that took its place. `state["w"] = np.resize(state["w"], n)` works.
+**Fix.** All marks on an array are on a token, and `state/identity.py` has the array's only weak reference. That is left off while a small state's walk keeps the array alive anyway.
 
-**Test.** `tests/known/test_joins.py::test_an_array_of_the_state_can_be_resized_in_place`
+22d16f27 went on reading freed memory if two resizes in one step brought the old shape back. A walk that is kept now compares the arrays' addresses too.
+
+**Cost.** One small object for each array. The addresses are compared [in the pass that compares the shapes](many-arrays-slow-every-step.md).
+
+**Tests.** `tests/state/test_resize.py`

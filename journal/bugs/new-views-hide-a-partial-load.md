@@ -8,6 +8,6 @@ Subject: States. Rank 2. Fixed.
 
 **Cause.** The mark of a partial load was on the array objects, and went with them.
 
-**Fix.** The mark is on each array's address and size, and lasts as long as the numpy array that owns the memory. It is still lost if the program cuts that memory differently, or wraps another library's buffer anew.
+**Fix.** The mark is on each array's address and size, and lasts as long as the numpy array that owns the memory. It has [since been put on ranges of addresses](recut-memory-hides-a-partial-load.md).
 
 **Test.** `tests/transfer/test_failed_pull.py::test_new_views_of_the_same_memory_are_refused_too`

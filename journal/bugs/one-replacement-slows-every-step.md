@@ -12,8 +12,7 @@ Subject: Views. Rank 4. Fixed.
 **Fix.** The trials begin again after the first replacement, and only a second ends them. To begin again every time lost: an
 `apply` that replaces in every tenth step would double the memory each time.
 
-**Cost.** A second replacement that comes four or more steps after the first [holds the old arrays for that
-step](late-replacement-doubles-memory.md).
+**Since then** no walk of a state of over 32 MiB is kept, since any step [could then double the memory](late-replacement-doubles-memory.md). That entry has the cost.
 
 **Test.**
-`tests/state/test_turnover.py::test_the_walk_is_kept_again_after_one_replacement_but_not_after_two`
+`tests/state/test_turnover.py::test_a_small_state_is_walked_once_and_a_large_one_once_in_each_step`

@@ -8,12 +8,10 @@ Subject: States. Rank 4. Fixed.
 **Cause.** The tree kept its last walk, and with it every old array. A rolling pull's sink and
 buffers held the first ones too.
 
-**Fix.** A large tree lets go of its walk before `apply`, unless four whole steps have left its
-arrays in place and none has not. A pull releases each bundle as it settles. The peaks are now 1,173
-and 1,180. Never keeping the walk lost, since every audit would pay for a new one, and check less.
+**Fix.** A large tree lets go of its walk before `apply`. A pull releases each bundle as it settles. The peaks are now 1,173
+and 1,180.
 
-**Cost.** Four more walks at the start. An `apply` that first replaces large arrays later in a run
-holds them twice in that one step. [Transposed arrays](transposed-arrays-stall-donors.md) are still
+**Cost.** [One walk in each step](late-replacement-doubles-memory.md). [Transposed arrays](transposed-arrays-stall-donors.md) are still
 copied.
 
 **Test.** `tests/state/test_turnover.py`

@@ -275,6 +275,8 @@ PyObject *sync_add(PyObject *module, PyObject *args);
 /* pages.c: mapping and filling large buffers. */
 PyObject *copy_values(PyObject *module, PyObject *args);
 PyObject *copy_strided(PyObject *module, PyObject *args);
+PyObject *forms(PyObject *module, PyObject *args);
+PyObject *are_same(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);

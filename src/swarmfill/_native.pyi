@@ -1,7 +1,7 @@
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from mmap import mmap
-from typing import TypeAlias, final, type_check_only
+from typing import Any, TypeAlias, final, type_check_only
 
 from _typeshed import ReadableBuffer
 
@@ -109,6 +109,12 @@ def copy_values(to: memoryview, source: ReadableBuffer, threads: int, /) -> None
 
 def copy_strided(to: object, source: object, threads: int, /) -> None:
     """Copies the bytes in C order between two buffers, of which one may have any strides."""
+
+def forms(ndarray: type, arrays: list[Any], /) -> bytes:
+    """The address, shape and strides of each numpy array, and the identity of its dtype."""
+
+def are_same(items: Iterator[Any], others: list[Any], /) -> bool:
+    """Whether both have the very same objects, in the same order."""
 
 def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
     """Maps fresh pages by writing zeros. It ends early once `stop[0]` is set."""

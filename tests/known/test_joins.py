@@ -31,10 +31,11 @@ def test_a_join_does_not_wait_for_a_slow_checkpoint():
     assert joiner.training
 
 
-@known("The library refers to the state's arrays.", ValueError)
-def test_an_array_of_the_state_can_be_resized_in_place():
-    tree = Tree(state := {"w": np.zeros(8)})
+@known("Its arrays have weak references.", ValueError)
+def test_an_array_of_a_large_state_can_be_resized_in_place():
+    tree = Tree(state := {"w": np.zeros(5 << 20)})
     tree.prepare()
+    tree.changing()
     state["w"].resize(16, refcheck=False)
     assert tree.capture().describe().nbytes == state["w"].nbytes
 

@@ -5,7 +5,7 @@ import weakref
 import numpy as np
 import pytest
 
-from swarmfill.state import collector, turnover
+from swarmfill.state import collector, flat
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.target import StateTarget
 from tests.worker.rolling import Trainer, group  # noqa: F401
@@ -13,7 +13,7 @@ from tests.worker.rolling import Trainer, group  # noqa: F401
 
 @pytest.fixture(autouse=True)
 def all_states_are_large(monkeypatch):
-    monkeypatch.setattr(turnover, "SLIGHT_BYTES", 1000)
+    monkeypatch.setattr(flat, "SLIGHT_BYTES", 1000)
 
 
 class Replacing(Trainer):
@@ -37,12 +37,13 @@ def test_neither_a_member_nor_a_rolling_joiner_keeps_what_apply_has_replaced(gro
     assert joiner.partial and (group.trainers["a"].kept, joiner.kept) == ([], [])
 
 
-def test_the_walk_of_a_state_that_changes_in_place_is_still_kept():
-    tree, walks = Tree({"w": np.zeros(1000)}), []
+@pytest.mark.parametrize(("size", "count"), [(100, 1), (1000, 8)])
+def test_a_small_state_is_walked_once_and_a_large_one_once_in_each_step(size, count):
+    tree, walks = Tree({"w": np.zeros(size)}), set()
     for _ in range(8):
-        walks.append(tree.capture()._flatten().memory)
-        tree.changing(whole=True)
-    assert walks[0] is not walks[1] and walks[-1] is walks[-2]
+        walks |= {tree.capture()._flatten().memory for _ in range(3)}
+        tree.changing()
+    assert len(walks) == count
 
 
 def test_a_repair_keeps_nothing_that_apply_has_replaced():
@@ -50,31 +51,17 @@ def test_a_repair_keeps_nothing_that_apply_has_replaced():
     target = StateTarget(tree := Tree(state, parts={name: name for name in state}))
     shape = target.open(None, whole=False)
     target.settle(range(len(shape.shards)))
-    tree.changing(whole=True)
+    tree.changing()
     old, state["a"] = weakref.ref(state["a"]), state["a"].copy()
     assert old() is None
 
 
-@pytest.mark.parametrize(("replacing", "kept"), [([0], True), ([0, 3], False)])
-def test_the_walk_is_kept_again_after_one_replacement_but_not_after_two(replacing, kept):
-    tree, walks = Tree(state := {"w": np.zeros(1000)}), []
-    for step in range(12):
-        walks.append(tree.capture()._flatten().memory)
-        tree.changing(whole=True)
-        if step in replacing:
-            state["w"] = state["w"].copy()
-    assert (walks[-1] is walks[-2]) == kept
-
-
-SMALL = pytest.mark.xfail(reason="Their walk is kept by then.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("size", [1 << 20, pytest.param(1000, marks=SMALL)])
+@pytest.mark.parametrize("size", [1 << 20, 1000])
 def test_an_apply_that_begins_to_replace_after_some_steps_keeps_nothing(size):
     tree = Tree(state := {"w": np.zeros(size)})
     for _ in range(10):
         tree.capture().describe()
-        tree.changing(whole=True)
+        tree.changing()
     old, state["w"] = weakref.ref(state["w"]), state["w"].copy()
     assert old() is None
 
@@ -87,6 +74,6 @@ def test_a_load_leaves_no_cycle_that_keeps_an_array_until_the_next_collection():
     tree, description = Tree(state := make()), Tree(make()).capture().describe()
     with collector.paused():
         tree.load(description).finish(description)
-        tree.changing(whole=True)
+        tree.changing()
         old = weakref.ref(state.pop("pair")[0])
         assert old() is None

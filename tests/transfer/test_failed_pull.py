@@ -31,3 +31,12 @@ def test_the_state_is_refused_until_a_pull_has_succeeded(rig):
         condition.require_whole(Tree(ours))
     rig.pull(ours, members)
     condition.require_whole(Tree(ours))
+
+
+def test_partly_loaded_memory_is_refused_however_it_is_cut(rig):
+    flat, members = np.zeros(1_000_000), rig.start({"w": np.ones(1_000_000), "step": 5})
+    with pytest.raises(TimeoutError):
+        rig.pull({"w": flat, "step": 0}, members, on_progress=fail)
+    assert flat.any()
+    with pytest.raises(ConfigError, match="partly loaded"):
+        condition.require_whole(Tree({"a": flat[:500_000], "b": flat[500_000:]}))

@@ -30,12 +30,14 @@ _by_memory: list[tuple[WeakValueDictionary[int, object], Ancestor]] = []
 
 def note_held(ancestor: Ancestor, state: object = None) -> None:
     """This process holds that state, and may found another run from it."""
+    from swarmfill.state.identity import token_of  # It imports numpy, which a sidecar does without.
+
     _held[ancestor.step] = ancestor
     _forget(state)
     owners = WeakValueDictionary[int, object]()
     for each in _owners(state):
         with contextlib.suppress(TypeError):  # A class with `__slots__` takes no weak reference.
-            owners[id(each)] = each
+            owners[id(each)] = token_of(each)
     _by_memory.append((owners, ancestor))
 
 

@@ -57,6 +57,12 @@ def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
     return array.ravel().view(_BYTE).data if _value_mask(array.dtype) is None else otherwise
 
 
+def bounds_of(array: Array) -> tuple[int, int]:
+    """The address of its lowest byte, and the one after its highest."""
+    below, extent = _reach(array.shape, array.strides, array.itemsize)
+    return (low := array.ctypes.data - below), low + extent
+
+
 def bytes_of(array: Array | np.generic) -> memoryview:
     """The values in C order. Padding holds whatever was there before, so it is given as zeros."""
     values = np.asarray(array)

@@ -11,15 +11,20 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from swarmfill.errors import ConfigError
+from swarmfill.state import mixed
+from swarmfill.state.arrays import Array
+from swarmfill.state.identity import token_of
 
 _Marks = WeakValueDictionary[int, object]
 _in_use, _were_in_a_run, _restored = _Marks(), _Marks(), _Marks()
-_mixed = WeakValueDictionary[object, object]()
+_mixed = _Marks()
+"""All but arrays. Those are known by their memory, since a program may make new views of it."""
 
 
 def note_opened(state: object) -> None:
     """A worker has been started on it."""
     _mark(_in_use, [state])
+    mixed.forget_freed()
 
 
 def note_closed(state: object, was_in_a_run: bool) -> None:
@@ -45,8 +50,10 @@ def note_failed_join(state: object) -> None:
 
 
 def note_whole(state: object) -> None:
-    for each in _owners(state) if _mixed else ():
-        _mixed.pop(_place(each), None)
+    if mixed.forget_freed() or _mixed:
+        mixed.clear(_arrays(owners := _owners(state)))
+        for each in owners:
+            _mixed.pop(id(each), None)
 
 
 def note_restored(state: object) -> None:
@@ -59,7 +66,8 @@ def was_restored_last(state: object) -> bool:
 
 
 def require_whole(state: object) -> None:
-    if _mixed and any(_place(each) in _mixed for each in _owners(state)):
+    owners = _owners(state) if mixed.forget_freed() or _mixed else []
+    if any(id(each) in _mixed for each in owners) or mixed.is_marked(_arrays(owners)):
         raise ConfigError(
             "Cannot found a run: a restore or a join that failed has left the state partly loaded. "
             "Restore it, join again, or build it anew."
@@ -70,23 +78,17 @@ def _owners(state: object) -> list[object]:
     return getattr(state, "memory_owners", lambda: [state])()
 
 
-def _place(owner: object) -> object:
-    """An array is known by its memory, since a program may make new views of that."""
-    if isinstance(owner, np.ndarray) and owner.nbytes:
-        return owner.__array_interface__["data"][0], owner.nbytes
-    return id(owner)
+def _arrays(owners: list[object]) -> list[Array]:
+    return [each for each in owners if isinstance(each, np.ndarray) and each.nbytes]
 
 
 def _mark_mixed(owners: list[object]) -> None:
-    for each in owners:
-        base = each
-        while isinstance(base, np.ndarray) and isinstance(base.base, np.ndarray):
-            base = base.base
-        with contextlib.suppress(TypeError):
-            _mixed[_place(each)] = base
+    mixed.forget_freed()
+    mixed.mark(_arrays(owners))
+    _mark(_mixed, [each for each in owners if not isinstance(each, np.ndarray)])
 
 
 def _mark(marks: _Marks, objects: list[object]) -> None:
     for each in objects:
         with contextlib.suppress(TypeError):  # A class with `__slots__` takes no weak reference.
-            marks[id(each)] = each
+            marks[id(each)] = token_of(each)

@@ -15,6 +15,8 @@ from swarmfill.state.outline import Outline
 from swarmfill.state.placement import Place
 from swarmfill.state.sharing import Path, Sharing, Twins
 
+SLIGHT_BYTES = 32 << 20
+"""So much may be held twice."""
 _NONE = memoryview(b"")
 
 
@@ -120,6 +122,12 @@ class Memory:
         self.tensors = tuple(map(arrays.spec_of, named, self._arrays))
         self._own = [arrays.own_bytes(array, _NONE) for array in self._arrays]
         self._copied = [at for at, own in enumerate(self._own) if own is _NONE]
+        self.is_slight = sum(tensor.nbytes for tensor in self.tensors) <= SLIGHT_BYTES
+        self._memo: dict[str, Any] = {}
+
+    def memo(self) -> dict[str, Any]:
+        """For `memo_of`. A copy holds the values of just one step."""
+        return {} if self._copied else self._memo
 
     @functools.cached_property
     def places(self) -> dict[str, Place]:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from typing import Annotated, Protocol, runtime_checkable
+from typing import Annotated, Any, Protocol, runtime_checkable
 
 import msgspec
 
@@ -127,6 +127,12 @@ def attached_to(capture: Capture, piece: int) -> bytes:
     """A capture may have `attached()`, pieces of bytes that are no part of the state."""
     pieces: Sequence[bytes] = getattr(capture, "attached", tuple)()
     return pieces[piece] if piece < len(pieces) else b""
+
+
+def memo_of(capture: Capture) -> dict[str, Any]:
+    """A dict that a tree's captures share while they have the same tensors in the same memory."""
+    memo: dict[str, Any] = getattr(capture, "memory_memo", dict)()
+    return memo
 
 
 def watch(capture: Capture) -> Callable[[], bool]:

@@ -16,8 +16,9 @@ import numpy as np
 from swarmfill.errors import UnsupportedValue
 from swarmfill.state import arrays
 from swarmfill.state.arrays import Array
+from swarmfill.state.identity import token_of
 
-_lent = WeakValueDictionary[int, Array]()
+_lent = WeakValueDictionary[int, object]()
 """The arrays that were writable when the program handed them over, to this tree or an earlier."""
 
 
@@ -25,15 +26,17 @@ class Locks:
     """It refers to no array strongly, since that would keep alive those that `apply` replaces."""
 
     def __init__(self, built: Mapping[str, Array]) -> None:
-        _lent.update({id(each): each for each in built.values() if each.flags.writeable})
-        self._locked = WeakValueDictionary({n: a for n, a in built.items() if is_locked(a)})
+        _lent.update({id(each): token_of(each) for each in built.values() if not is_locked(each)})
+        self._locked: WeakValueDictionary[tuple[str, int], object]
+        self.loaded(built, [name for name, each in built.items() if is_locked(each)])
 
     def lasting(self, named: Mapping[str, Array]) -> tuple[str, ...]:
         """This tree's `Placement.locked`."""
-        return tuple(sorted(name for name, each in self._locked.items() if named.get(name) is each))
+        return tuple(sorted(name for name, key in self._locked if id(named.get(name)) == key))
 
     def loaded(self, named: Mapping[str, Array], lasting: Collection[str]) -> None:
-        self._locked = WeakValueDictionary({name: named[name] for name in lasting if name in named})
+        tokens = {(n, id(named[n])): token_of(named[n]) for n in lasting if n in named}
+        self._locked = WeakValueDictionary(tokens)
 
     def keeps(self, name: str, array: Array, lasting: Collection[str]) -> bool:
         """Whether a load leaves this array in the tree, as far as its flag decides that."""

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import itertools
-import operator
 import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
@@ -11,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from swarmfill import _native
 from swarmfill.errors import ProtocolError, UnsupportedValue
 from swarmfill.state import arrays, codec, sharing
 from swarmfill.state.arrays import Array
@@ -20,10 +20,6 @@ _ARRAYS = frozenset((np.ndarray, np.memmap))
 _IMMUTABLE = frozenset((type(None), bool, int, float, str, bytes))
 _MARK = secrets.token_bytes(16)
 _GAP = msgspec.Raw(_MARK)
-_BATCH = 4096
-"""So many objects are compared in one turn at the interpreter lock, which takes under 1 ms."""
-_FORM = operator.attrgetter("shape", "strides", "dtype")
-"""What can change in an array that stays the same object."""
 
 
 class _Gap(msgspec.Struct, gc=False):
@@ -55,8 +51,10 @@ class Outline:
         self._mappings = [each for each in self._containers if type(each) in MAPPINGS]
         self._lengths = list(map(len, self._containers))
         self._keys, self._items = list(self._live_keys()), list(self._live_items())
-        shared: dict[Any, Any] = {}  # Few forms differ, and those few stay in the cache.
-        self._forms = [shared.setdefault(each, each) for each in map(_FORM, self.arrays.values())]
+        self._arrays = list(self.arrays.values())
+        self._dtypes = [array.dtype for array in self._arrays]  # So that none's `id` is used again.
+        self._forms = _native.forms(np.ndarray, self._arrays)
+        """With the addresses, since two calls of `resize` can move an array and keep its shape."""
         self.values = b""
         """As `codec.encode` gives them."""
         self._fill_gaps()
@@ -75,9 +73,9 @@ class Outline:
         """Whether the same arrays are in the same places, and have the same forms."""
         return (
             list(map(len, self._containers)) == self._lengths
-            and _all(map(operator.is_, self._live_keys(), self._keys))
-            and _all(map(operator.is_, self._live_items(), self._items))
-            and _all(map(operator.eq, map(_FORM, self.arrays.values()), self._forms))
+            and _native.are_same(self._live_keys(), self._keys)
+            and _native.are_same(self._live_items(), self._items)
+            and _native.forms(np.ndarray, self._arrays) == self._forms
         )
 
     def container_ids(self) -> dict[Path, int]:
@@ -91,8 +89,8 @@ class Outline:
     def has_arrays_of(self, other: Outline) -> bool:
         return (
             list(self.arrays) == list(other.arrays)
-            and _all(map(operator.is_, self.arrays.values(), other.arrays.values()))
-            and _all(map(operator.eq, self._forms, other._forms))
+            and _native.are_same(iter(self._arrays), other._arrays)
+            and self._forms == other._forms
         )
 
     def _fill_gaps(self) -> None:
@@ -198,11 +196,3 @@ class Outline:
 def _items_of(container: Any) -> Iterable[Any]:
     items: Iterable[Any] = container.values() if type(container) in MAPPINGS else container
     return items
-
-
-def _all(verdicts: Iterator[bool]) -> bool:
-    """Like `all`, which would keep every other thread waiting until it had finished."""
-    while batch := list(itertools.islice(verdicts, _BATCH)):
-        if not all(batch):
-            return False
-    return True

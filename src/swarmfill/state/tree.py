@@ -17,12 +17,12 @@ from swarmfill.errors import LayoutMismatch, Misloaded, ProtocolError, Unsupport
 from swarmfill.state import arrays, codec, entries, locks, placement, restoring
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
+from swarmfill.state.identity import Hold
 from swarmfill.state.layout import Description, Tensor, require_same
 from swarmfill.state.locks import Locks, is_locked
 from swarmfill.state.parts import Declaration, Parts, Touches
 from swarmfill.state.placement import Place, Placement
 from swarmfill.state.sharing import Path, Sharing
-from swarmfill.state.turnover import Turnover
 
 log = logging.getLogger(__name__)
 
@@ -83,9 +83,9 @@ class Tree:
         said = self._seeded.placement(flat).encode()
         return flat.values, contents, said
 
-    def changing(self, whole: bool) -> None:
-        """`apply` is about to run, on all the parts if `whole`."""
-        self._replicated.changing(whole)
+    def changing(self) -> None:
+        """`apply` is about to run."""
+        self._replicated.changing()
 
     def load(self, description: Description) -> _Load:
         said, seeded = _read(description.seeded)
@@ -185,21 +185,27 @@ class _Root:
         self.in_use = False
         """It has been captured, so its arrays are the run's and no longer only the caller's."""
         self._odd: _Odd = {}
-        self._turnover = Turnover()
+        self._hold: Hold | None = None
+        """Of a small state's arrays, which the last walk keeps alive in any case."""
 
     def flatten(self) -> Flat:
         with self._lock:
+            last = self._flat
             try:
-                self._flat = Flat(self._root, self._flat)
+                self._flat = Flat(self._root, last)
             except UnsupportedValue as error:
                 self.failure = error  # The training thread raises it at its next step.
                 raise
-            self._turnover.walked(self._flat.arrays)
+            named = self._flat.arrays
+            if not (last and last.arrays is named):
+                self._hold = Hold(named.values()) if self._flat.memory.is_slight else None
             return self._flat
 
-    def changing(self, whole: bool) -> None:
+    def changing(self) -> None:
+        """The last walk spares the next most of its work. But it holds every array, so under an
+        `apply` that replaces them it would double the state's memory."""
         with self._lock:
-            if not self._turnover.may_keep(whole):
+            if self._flat and not self._flat.memory.is_slight:
                 self._flat = None
 
     def last_seen(self) -> Flat:
@@ -413,6 +419,9 @@ class _Capture:
 
     def buffers(self) -> Sequence[memoryview]:
         return self._flatten().memory.buffers()
+
+    def memory_memo(self) -> dict[str, Any]:
+        return self._flatten().memory.memo()
 
     def arrangement(self) -> bytes:
         return placement.arrangement(self._root.placement(self._flatten()).places)

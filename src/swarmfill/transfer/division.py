@@ -18,7 +18,7 @@ import xxhash
 from swarmfill.bulk import blocks
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.state import collector
-from swarmfill.state.layout import Capture, Tensor
+from swarmfill.state.layout import Capture, Tensor, memo_of
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Store
 
@@ -153,11 +153,11 @@ def root_of(capture: Capture) -> bytes:
     """The root of one step taken whole, so that it is the same whatever parts a worker declares."""
     from swarmfill.transfer.store import store_of  # It imports numpy, which a sidecar does without.
 
-    description = capture.describe()
-    division = divided(description.tensors, None)
-    return whole_root(
-        Hashing(division, store_of(capture), description.values, (COMMON, WHOLE)).run()
-    )
+    description, memo = capture.describe(), memo_of(capture)
+    if "whole" not in memo:  # To join many small buffers takes longer than to hash them.
+        memo["whole"] = divided(description.tensors, None), store_of(capture)
+    division, store = memo["whole"]
+    return whole_root(Hashing(division, store, description.values, (COMMON, WHOLE)).run())
 
 
 def _grouped(tensors: tuple[Tensor, ...], parts: Parts) -> list[PartGroup]:

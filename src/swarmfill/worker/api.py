@@ -546,7 +546,7 @@ def _announced(state: State, apply: Apply) -> Apply:
         return apply
 
     def announced(update: Update) -> object:
-        state.changing(whole=not update.partial)
+        state.changing()
         return apply(update)
 
     return announced
