@@ -1,5 +1,6 @@
 """A bit that flips in a sum reaches no state."""
 
+import contextlib
 import functools
 import types
 
@@ -151,7 +152,7 @@ def test_the_lowest_bit_of_a_quantized_sum_is_found(tmp_path, monkeypatch, caplo
     pending, rows = [], (b"\x80\x3f" + b"\xf0" * 32) * 20_000
 
     def flip(stripe):
-        if pending:
+        with contextlib.suppress(IndexError):  # Several owners' threads may come here at once.
             stripe[5] ^= pending.pop()
 
     def quantized(step, weight, _):

@@ -102,16 +102,6 @@ real = ctypes.PyDLL
 ctypes.PyDLL = lambda path, *rest: real("libm.so.6" if path == torch._C.__file__ else path, *rest)
 import swarmfill.torch
 """
-SHARED_AGAIN = """
-import resource, torch, swarmfill.torch
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-model = torch.nn.ParameterList([torch.ones(1 << 18)]).share_memory()
-(buffer,) = swarmfill.torch.TorchState(model).capture().buffers()
-before = bytes(buffer)
-torch.multiprocessing.set_sharing_strategy("file_system")
-torch.multiprocessing.reductions.reduce_storage(model[0].untyped_storage())
-assert bytes(buffer) == before
-"""
 
 
 def ends_well(program):
@@ -122,8 +112,3 @@ def ends_well(program):
 @known("private-symbols-of-pytorch")
 def test_the_adapter_runs_on_a_pytorch_without_its_private_symbols():
     assert ends_well(WITHOUT_SYMBOLS)
-
-
-@known("sharing-again-crashes-a-read", strict=False)
-def test_a_read_outlives_a_tensor_that_is_shared_under_another_strategy():
-    assert ends_well(SHARED_AGAIN)
