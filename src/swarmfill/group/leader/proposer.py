@@ -188,7 +188,10 @@ class Leader:
         if not (stepping or urgent or evicted or is_asked or review):
             return None
 
-        roles = self._roles(round, selection, self._removals(evicted, stepping, round))
+        removals = self._removals(evicted, stepping, round)
+        busy = self._proven_members.busy = self._busy_majority(round, {*removals} - {*evicted})
+        urgent |= not view.acting and not {*busy} <= {*view.unproven}
+        roles = self._roles(round, selection, tuple(n for n in removals if n not in busy))
         leaving = self._requesting(RequestKind.LEAVE)
         if not (stepping or urgent or roles.gone or roles.ranked or review or leaving):
             return None
@@ -511,6 +514,22 @@ class Leader:
             return stepping or self._waited_s(name) > _RIDE_S or not context.topology.children(name)
 
         return tuple(dict.fromkeys((*evicted, *filter(may_go, (*leavers, *resigning)))))
+
+    def _busy_majority(self, round: Round, going: set[str]) -> list[str]:
+        """The resigning voters that keep their seats for now, since most voters' trainers are late.
+
+        They may all be evaluating, and the run would not survive the death of those that are not.
+        """
+        context, collection = self._context, round.collection
+        view, resigning = context.view, self._requesting(RequestKind.RESIGN)
+        if not resigning or len(view.voters) == 1:
+            return []
+        late = self._mask((*context.absentees, *resigning)) | collection.covered
+        if (late & ~collection.contributors & self._mask(view.voters)).bit_count() < view.majority:
+            return []
+        names = (n for n in resigning if n in going and n in view.voters and n in view.ranked)
+        names = (name for name in names if name not in context.conduct.dissenters)
+        return [name for name in names if self._waited_s(name) < _HUNG_PROVEN_MEMBER_S]
 
     def _heirs(self) -> tuple[Member, ...]:
         """The former members that take the run over from the last one."""

@@ -34,6 +34,8 @@ class _Flaws(NamedTuple):
 class ProvenMembers:
     def __init__(self, context: Context, root_collector: RootCollector) -> None:
         self._context, self._root_collector = context, root_collector
+        self.busy: Collection[str] = ()
+        """Members that stay only to vote. They lose their say in the state, as if dropped."""
 
     def proven_set(
         self,
@@ -52,6 +54,7 @@ class ProvenMembers:
             rank = self._context.topology.rank
             names = {n: None for n in names if n not in rank or not selection.seated >> rank[n] & 1}
             names |= dict.fromkeys(view.slots[rank] for rank in bits.ranks(selection.outvoted))
+        names |= dict.fromkeys(self.busy)
         fresh = [member.name for member in admitted]
         unproven = tuple(name for name in names | dict.fromkeys(fresh) if name in members)
         if not unproven or len(unproven) < len(members):

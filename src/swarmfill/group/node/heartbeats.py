@@ -202,7 +202,8 @@ class Heartbeats:
             names += self._in_turn(list(view.members))
         members = view.members
         addresses = [members[name].address for name in names if name != me and name in members]
-        if astray and not context.quorate():
+        is_orphan = view.formers and not (view.members or leaving)  # A second recovery may follow.
+        if is_orphan or (astray and not context.quorate()):
             addresses += self._ask_neighbors()
         outcast = replica.office.inquiry.outcast() if replica.office else None
         context.peers.watch(

@@ -234,6 +234,11 @@ class Node:
             context.peers.estrange(address, name, envelope.incarnation)
             if context.member:
                 self.succession.summon(address, envelope.run)
+                if (
+                    isinstance(body, messages.Heartbeat)
+                    and not self.heartbeats.stalls.current.cause
+                ):
+                    self.succession.adopt(address, envelope.run, body.state)
             return False
         peer = context.peers.at(address)
         if not peer.identify(name, envelope.incarnation, context.clock.now):
@@ -323,6 +328,12 @@ class Node:
             raise SwarmfillError("Cannot recover from a worker that does not follow the run.")
         elif not self._delivery.current:
             raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
+        elif old.is_inherited and self.heartbeats.stalls.current.cause == "stranded":
+            raise SwarmfillError(
+                f"The trainer of {context.me.name} has yet to apply the updates up to step "
+                f"{old.step}, and a recovery would drop them. Start another worker, which takes "
+                f"them, and then stop {context.me.name} if it still hangs. Nothing was changed."
+            )
         terms = old.reduction, 1, old.state_bytes, old.striped_bytes
         found = events.Found(
             old.step, *terms, self._first_roots(old), descent=descent or continuing(old)

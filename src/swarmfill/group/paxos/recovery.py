@@ -12,7 +12,7 @@ from swarmfill.errors import SwarmfillError
 from swarmfill.group.context import Context
 from swarmfill.group.events import Cause, Stage
 from swarmfill.group.log.records import Former, View
-from swarmfill.group.messages import Envelope, Moved, Send
+from swarmfill.group.messages import Envelope, Moved, PeerState, Send
 from swarmfill.roots import Claim, Lineage
 
 log = logging.getLogger(__name__)
@@ -254,6 +254,14 @@ class Succession:
         for former in context.view.formers:
             if former.run == run and address != context.me.address:
                 self._summoned[address] = (former, context.clock.now + _SUMMON_S)
+
+    def adopt(self, address: str, run: bytes, state: PeerState) -> None:
+        """Calls a standby that another recovery has left in an ended run, unless it is ahead."""
+        context = self._context
+        is_orphan = state.cause == "ended" and run[8:] == context.run[8:]
+        if is_orphan and context.view.formers and state.step <= context.view.formers[-1].step:
+            former = Former(run, state.step)
+            self._summoned.setdefault(address, (former, context.clock.now + _SUMMON_S))
 
     def note_rival(self, address: str, moved: Moved, step: int) -> None:
         """Once this run has taken steps since the call, it is clear that both go on."""

@@ -161,7 +161,9 @@ class Worker:
     @property
     def _must_seal(self) -> bool:
         job, life = self._world.job, self.life
-        may_skip = (life.standing_by or life.is_replaying) and job.hash_s > CHEAP_HASH_S
+        is_new = life.is_joining or not life.verification.confirmed
+        is_behind = life.standing_by or (life.is_replaying and is_new and life.step % 10 > 0)
+        may_skip = is_behind and job.hash_s > CHEAP_HASH_S
         return job.seals and (life.check.is_sealed or not may_skip)
 
     def describe(self) -> str:

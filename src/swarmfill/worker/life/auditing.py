@@ -232,7 +232,8 @@ class Auditing:
         if standing and standing.needed and life.name in audit_result.against:
             yield from self._await_successor()
         missed = standing.senior_missed if standing else 0
-        if not (life.member or life.standing_by or life.is_joining):
+        only_votes = standing and standing.elders is None and life.elders is not None
+        if (only_votes or not life.member) and not (life.standing_by or life.is_joining):
             missed = audit_result.step  # The others may have begun to differ after it was dropped.
         return life.verification.remedy(audit_result, life.rank is not None, missed)
 

@@ -72,7 +72,8 @@ class Following:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable
                 life.standing, life.run = news, news.run
-                life.elders = life.elders if news.rank is None else news.elders
+                is_set_aside = news.elders is None and life.verification.proven
+                life.elders = life.elders if news.rank is None or is_set_aside else news.elders
                 life.verification.note(news)
                 if news.split:
                     raise verification.split(news.split)
