@@ -70,6 +70,5 @@ A small state is hashed three times in a step, where it was hashed once, so it i
 
 ## Left open
 
-- Two workers of a pair whose *different* parts flip within one step both stop, although each holds what the other lacks.
 - A small state is not checked before it is served, since a program may have changed it after its last `commit`. A joiner that copies a flip is repaired at the next verdict.
 - A misbuilt newcomer that a supervisor restarts again and again leaves a rescue file each time, until the disk has no room for two more.

@@ -1,15 +1,19 @@
-# A pair stops when different parts of a state over 1 MiB flip in each
+# A pair stopped when a bit flipped in each worker within one step
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by.** An independent test of this journal's remarks, by a model.
 
-**How it showed.** A bit flipped in one part of one worker, and in another part of the other, within one step. Both wrote rescue files and raised `NotReproducible`, although each had the part that the other lacked. Large streaming parts are repaired.
+**How it showed.** Both workers wrote rescue files and raised `NotReproducible`.
 
-**Cause.** A state other than streaming's has one root, and small streaming parts shared one. A worker knows that something under that root has changed, but not what, and so offers none of it.
+**Cause.** A state other than streaming's has one root, and small streaming parts shared one. A worker knew that something under that root had changed, but not what, and so offered none of it.
 
-**Mended.** Each of streaming's synced parts now has a root of its own, however small. A worker with any other state of up to 1 MiB in host memory keeps a copy from each seal. When an audit finds no right state, it puts that copy back if just one bit differs. That costs one more copy in each step.
+**Fix.** Each of streaming's synced parts has a root of its own, however small. Any other state keeps the hashes of its 64 KiB blocks from each seal, which the root is made of anyway.
+When an audit finds no right state, a worker with just one changed block tries each of its bits until the hash matches, and puts that bit back.
+A larger change in both may be the program's, and stops the pair as any disagreement of two does.
 
-**Left.** A larger state, or one on a GPU, would need roots and repairs by part, or parities in place of the copy. Neither was built. Both workers stop with rescue files.
+**What lost.** A whole copy from each seal worked only up to 1 MiB of host memory, and cost a copy in each step. Parities would cost a second pass.
 
-**Tests.** `tests/worker/test_two_flips.py`. `tests/known/test_states.py::test_a_pair_repairs_flips_in_different_parts_of_a_large_state` is expected to fail.
+**Cost.** 16 bytes for each block, or 6 MB for 24 GB, twice. The search takes up to 1.2 s of hashing, and two more hashes of the state. It has not been run on a GPU.
+
+**Tests.** `tests/worker/test_two_flips.py`

@@ -8,7 +8,6 @@ from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
     at_rest,
     flip,
-    flip_at,
     flip_in_apply,
     gaps_s,
     group,
@@ -53,17 +52,6 @@ def test_juniors_of_another_program_take_no_step_while_two_seniors_are_paused():
         world.pause(name, 30)
     world.timeline.run(20)
     assert view(world).step <= step + 1
-
-
-@known("Over 1 MiB it has no spare copy, and neither knows which of its parts is sound.")
-def test_a_pair_repairs_flips_in_different_parts_of_a_large_state():
-    take_steps(world := group("aa", part_bytes=(1 << 20,) * 2), 4)
-    at_rest(world)
-    said = listen(world)
-    flip_at(world, "w0", 1)
-    flip_at(world, "w1", 2)
-    world.timeline.run(5)
-    assert not said("fails")
 
 
 @known("It waits for parts that later joiners are to fetch.", strict=False)

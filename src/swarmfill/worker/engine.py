@@ -46,7 +46,6 @@ from swarmfill.worker import effects, handled, notice
 from swarmfill.worker.checking.differences import Differences
 from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.checking.sealing import Sealing
-from swarmfill.worker.checking.spare import Spare
 from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.account import JoinAccount
 from swarmfill.worker.joining.pullers import Pullers
@@ -202,7 +201,6 @@ class Engine:
             self._reseeder = Reseeder(lambda: self._pullers.open_asker(self.life.run))
             stack.callback(self._reseeder.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
-            self._spare = Spare()
             self.notice = stack.enter_context(contextlib.closing(notice.Notice(self._tell_leaving)))
             self.rescue = rescue.Rescue(
                 self._saver,
@@ -564,12 +562,10 @@ class Engine:
                 return self._sealing.inspect()
             case effects.Seal(parts_only=parts_only, known=known):
                 root = b"" if parts_only else self._hasher.seal(self._state, known)
-                if root:
-                    self._spare.keep(self._state)
                 return effects.Sealed(root) if root else None
             case effects.UndoFlip():
                 self._withdraw()
-                self._spare.undo_flip(self._state)
+                self._hasher.undo_flip(self._state)
             case effects.Inspect():
                 self._hasher.drop()
                 return effects.Sealed(self._hasher.root(self._state))

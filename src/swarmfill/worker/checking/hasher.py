@@ -8,7 +8,7 @@ from concurrent.futures import Future
 
 from swarmfill import shortage
 from swarmfill.state.layout import Capture, State, is_swapped
-from swarmfill.transfer import root_of
+from swarmfill.worker.checking.blocks import Blocks, blocks_of, undo_flip
 
 
 class Hasher:
@@ -18,6 +18,8 @@ class Hasher:
         self._costs_s: deque[float] = deque(maxlen=3)
         self.sealed = b""
         """What `seal` last gave, unless the library has changed the state since."""
+        self._last_blocks: Blocks | None = None
+        self._sealed_blocks: Blocks | None = None
 
     @property
     def cost_s(self) -> float:
@@ -34,7 +36,13 @@ class Hasher:
 
     def seal(self, state: State, known: bytes = b"") -> bytes:
         self.sealed = known or self._hash_unswapped(state.capture())
+        last = self._last_blocks
+        self._sealed_blocks = last if last and last.root == self.sealed else None
         return self.sealed
+
+    def undo_flip(self, state: State) -> None:
+        if self._sealed_blocks:
+            undo_flip(state, self._sealed_blocks)
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
@@ -53,6 +61,6 @@ class Hasher:
 
     def _hash(self, capture: Capture) -> bytes:
         began = time.monotonic()
-        root = root_of(capture)
+        self._last_blocks = blocks = blocks_of(capture)
         self._costs_s.append(time.monotonic() - began)
-        return root
+        return blocks.root

@@ -1,0 +1,76 @@
+"""The hashes of a state's blocks, by which one flipped bit can be found without a second copy."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_128_digest
+
+from swarmfill._native import BLOCK_BYTES
+from swarmfill.state.layout import Capture, State, keeping_seeded
+from swarmfill.state.parts import finish
+from swarmfill.state.store import Range, Store
+from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided, whole_root
+from swarmfill.transfer.store import store_of
+
+
+class Blocks(NamedTuple):
+    root: bytes
+    hashes: dict[int, bytes]
+    """Those of each part group's blocks, end to end."""
+
+
+def blocks_of(capture: Capture) -> Blocks:
+    description = capture.describe()
+    division = divided(description.tensors, None)
+    hashing = Hashing(division, store_of(capture), description.values, (COMMON, WHOLE))
+    hashes = hashing.hashes()
+    return Blocks(whole_root({n: hashing.root(n, each) for n, each in hashes.items()}), hashes)
+
+
+def undo_flip(state: State, sealed: Blocks) -> None:
+    """Puts the bit back, if the state differs from the `sealed` one in just one."""
+    capture = state.capture()
+    description, source = capture.describe(), store_of(capture)
+    division = divided(description.tensors, None)
+    changed = [*itertools.islice(_changed(division, source, sealed), 2)]
+    if len(changed) != 1 or not _mend(mended := _read(source, changed[0][0]), changed[0][1]):
+        return
+    load = state.load(description := keeping_seeded(state)(description))
+    target = store_of(load)
+    for block, _ in _changed(division, target, sealed):  # A load may bring new, blank arrays.
+        data = mended if block == changed[0][0] else _read(source, block)
+        target.write([block], [memoryview(data)])
+    finish(load, description)
+
+
+def _changed(division: Division, store: Store, sealed: Blocks) -> Iterator[tuple[Range, bytes]]:
+    """Each block that differs, with its sealed hash. None does if their number has changed."""
+    hashes = Hashing(division, store, b"", sealed.hashes).hashes()
+    if any(len(hashes[part_group]) != len(each) for part_group, each in sealed.hashes.items()):
+        return
+    for part_group, each in sealed.hashes.items():
+        before, whole = np.frombuffer(each, "V16"), division.whole(part_group)
+        for block in np.flatnonzero(before != np.frombuffer(hashes[part_group], "V16")).tolist():
+            start = block * BLOCK_BYTES
+            size = min(BLOCK_BYTES, whole.size - start)
+            yield Range(whole.places, start, size), before[block].tobytes()
+
+
+def _read(store: Store, block: Range) -> bytearray:
+    store.scan([block], [memoryview(data := bytearray(block.size))]).run(1)
+    return data
+
+
+def _mend(data: bytearray, wanted: bytes) -> bool:
+    """Tries each bit in turn, which takes up to a second or two."""
+    for at, byte in enumerate(data):
+        for bit in range(8):
+            data[at] = byte ^ 1 << bit
+            if xxh3_128_digest(data) == wanted:
+                return True
+        data[at] = byte
+    return False
