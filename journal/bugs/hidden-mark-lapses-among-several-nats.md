@@ -1,15 +1,16 @@
-# In a region of several NATs, a hidden member can pass for open again
+# In a region of several NATs, a hidden member could pass for open again
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found as** the remainder of [an earlier fix](hidden-mark-lapses-beside-later-joiners.md), and shown in the simulator by a model.
 
-**How it shows.** The voters and the region's first eight hidden members share one NAT, and the outsider that found them hidden dies. Their marks
-lapse after 30 s. Members from the region's other NATs then miss a few steps, until they have found them hidden again.
+**How it showed.** The voters and the region's first eight hidden members shared one NAT, and the outsider that had found them hidden died. Their marks
+lapsed after 30 s. Members from the region's other NATs then missed a few steps.
 
-**Cause.** Only those eight renew the marks, and they can all dial each other.
+**Cause.** Only those eight renewed the marks, and they could all dial each other.
 
-**Not tried.** Every hidden member could renew them, which takes 25,000 tries every 10 s among 160. The manual's advice, a region for each lab,
-avoids it.
+**Fix.** Every other hidden member tries those eight. One that reaches none of them renews its region's marks too.
 
-**Test.** `tests/known/test_group.py::test_a_member_stays_undialable_in_a_region_of_several_nats`
+**Cost.** Eight tries for each hidden member, once, if a region has one NAT. Otherwise a member of another NAT repeats up to one try for each hidden member of its region every 10 s.
+
+**Test.** `tests/lab/simulator/test_lapses.py::test_a_member_stays_undialable_in_a_region_of_several_nats`

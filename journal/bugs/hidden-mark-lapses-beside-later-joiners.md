@@ -10,6 +10,6 @@ hidden, and becomes the only voter and the proposer. It is found hidden again 4 
 **Cause.** A member that has no vote tries only the voters, and those who join after it. So the two never tried the hidden member, the voter could dial it, and nobody renewed the mark.
 
 **Fix.** Eight hidden members of each region try all the others, and one failed try renews a mark that exists. If every member did so, 160 hidden ones would make 25,000 tries every 10 s.
-A region that spans several NATs [can still miss one](hidden-mark-lapses-among-several-nats.md), which costs a few steps as before.
+A region that spans several NATs [needed one more rule](hidden-mark-lapses-among-several-nats.md).
 
 **Test.** `tests/lab/simulator/test_lapses.py::test_a_member_stays_undialable_while_later_joiners_cannot_dial_it`

@@ -29,6 +29,7 @@ One senior that returns alone cannot be told from a flipped bit. It is repaired,
 It also needed both in the same audit: on real workers that were paused at random, they were outvoted one by one in 2 of 17 runs. An independent test, by a model, found that. The dissents replaced it.
 
 **A fingerprint of the program cannot decide it either.** It is taken at admission, where these juniors' `apply` gives the very bits that the seniors' does, which is a stronger test than any hash of code. They part later, through something that no fingerprint holds: a file, a branch on the host, or a kernel that is chosen by the values. Take two runs with the same code on all five workers, in one of which such a file differs on three. Up to the step in question, the leader has received the same bytes in both. In the other run the seniors have died, and the step must be taken.
+`tests/lab/simulator/test_limits.py` plays both runs, and finds the leader's evidence equal but for the roots' arbitrary values.
 
 **The judge.** It used to call the juniors' step a violation until the seniors had been dropped, and to excuse the same step a second later. It now excuses it if every right copy that could speak is cut off or paused,
 gave nothing for the step, and two others have each computed the wrong state. A trainer that only hangs is no excuse. In return, it fails any such senior that applies the update without having saved its state.

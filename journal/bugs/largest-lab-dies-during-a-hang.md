@@ -14,5 +14,6 @@ each lab lost on paper: they would have no link once the open member was killed.
 lab's death. If each went on after the other's death, both would go on after the cut, with two histories. So one of the two deaths must
 stop the run. A hang is often followed by a kill, and 028297a makes the same choice: it stops in this case too, in each of the
 [simulated layouts](spare-voters-span-two-labs.md) that has a largest lab.
+`tests/lab/simulator/test_limits.py` plays the cut: the lab trains on, while the open member hears as little of it as after its death.
 
 **Test.** `tests/lab/simulator/test_safe_stops.py::test_the_largest_labs_death_while_the_only_open_member_hangs_needs_a_recovery`

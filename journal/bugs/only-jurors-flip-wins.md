@@ -10,6 +10,7 @@ A flip [at rest](only-jurors-flip-at-rest-wins.md) is mended for [every state](l
 
 For a flip inside `apply` no rule on roots can decide. In one run the juror's `apply` gives X by a flip, and the newcomer's gives Y. In
 another the juror's gives X rightly, and the newcomer is misbuilt. Every root before and after is the same in both.
+`tests/lab/simulator/test_limits.py` plays both runs, and finds the leader's evidence equal but for the roots' arbitrary values.
 Stopping the run would let one misbuilt newcomer end it. The simulator excuses such runs, and counts them.
 
 **Tried** for flips at rest, in staged stories with a whole state and with one in parts.

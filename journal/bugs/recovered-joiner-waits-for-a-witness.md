@@ -2,7 +2,7 @@
 
 Subject: Group. Rank 3. Fixed.
 
-**Found by** a fresh seed of the simulator: 2600001307 at fb584e8a.
+**Found by** fresh seeds of the simulator: 2600001307 and 2600020529 at fb584e8a.
 
 **How it showed.** A verified joiner was paused and dropped. It replayed, and every member died while it compared its state with theirs. The run was recovered from it, took no step, and showed health.
 Its `join` would have raised a minute later, with the run's only copy.

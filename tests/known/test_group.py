@@ -2,7 +2,6 @@
 
 import pytest
 
-from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator import stripes
 from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
@@ -40,19 +39,6 @@ def test_a_death_at_the_end_of_the_wait_for_a_hung_trainer_shares_its_gap():
     world.kill(leader, silent=True)
     take_steps(world, 6)
     assert max(gaps_s(world, 10)) < 3
-
-
-@known("Only the first eight hidden members of a region renew the marks.")
-def test_a_member_stays_undialable_in_a_region_of_several_nats():
-    inside = [Host(f"a{number}", nat="A") for number in range(8)]
-    world = group([Host("door", nat="A", forwarded=True), *inside, Host("first", nat="B")])
-    world.timeline.run(10)
-    world.join(Host("later", nat="C"))
-    world.timeline.run(5)
-    world.kill("first")
-    for _ in range(200):
-        world.timeline.run(0.25)
-        assert {each.name for each in inside} <= {*view(world).undialable}
 
 
 @known("It can reach no trainer that is awake.")

@@ -6,11 +6,12 @@ import pytest
 
 from swarmfill.errors import HandedOver, SwarmfillError
 from swarmfill.group.events import Handover, Stage
+from swarmfill.group.messages import Motion
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
 from swarmfill.worker import effects
-from tests.lab.simulator.staging import GUARDED, flip, group, hosts, take_steps, view
+from tests.lab.simulator.staging import GUARDED, flip, group, hosts, take_steps, view, watch
 
 JOBS = {"small": {}, "large": {"hash_s": 4.0}, "guarded": GUARDED, "striped": {"striped": True}}
 
@@ -155,3 +156,15 @@ def test_a_member_that_has_missed_the_end_cannot_start_a_second_run(saved):
     worker = paused_through_the_end(saved)
     with pytest.raises(SwarmfillError):
         worker.node.recover([], worker.sidecar.now)
+
+
+def test_a_request_that_finds_no_majority_is_seldom_repeated():
+    take_steps(world := group("aaaaaaa"), 20)
+    for name in ("w0", "w1", "w2", "w3"):
+        world.kill(name)
+    ask(world, "w6")
+    world.timeline.run(10)
+    sent = []
+    watch(world, lambda _, __, body, ___: sent.append(isinstance(body, Motion)))
+    world.timeline.run(10)
+    assert 0 < sum(sent) < len(sent) / 4, (sum(sent), len(sent))

@@ -1,5 +1,7 @@
 """What was true of a worker a while ago is neither forgotten too soon nor believed for too long."""
 
+import pytest
+
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     flip,
@@ -78,3 +80,16 @@ def test_the_judge_lets_a_copy_stop_if_only_one_worker_has_computed_the_other_st
     said = listen(world)
     world.settle()
     assert said("nobody can say which is right") == ["copy"]
+
+
+@pytest.mark.parametrize("count", [8, 11])
+def test_a_member_stays_undialable_in_a_region_of_several_nats(count):
+    inside = [Host(f"a{number}", nat="A") for number in range(count)]
+    world = group([Host("door", nat="A", forwarded=True), *inside, Host("first", nat="B")])
+    world.timeline.run(10)
+    world.join(Host("later", nat="C"))
+    world.timeline.run(5)
+    world.kill("first")
+    for _ in range(200):
+        world.timeline.run(0.25)
+        assert {each.name for each in inside} <= {*view(world).undialable}

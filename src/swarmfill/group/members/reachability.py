@@ -101,12 +101,18 @@ class Knocker:
     def _marks_to_renew(self) -> tuple[str, ...]:
         """The undialable members to try again. Voters may share their NAT, and earlier testers
         die.
+
+        The first few of a region may all share one NAT, so whoever reaches none of them tries that
+        region's too.
         """
         context, view = self._context, self._context.view
         if not context.undialable:
             return ()
-        local = (name for name in view.undialable if view.members[name].region == context.me.region)
-        return view.undialable if context.me.name in itertools.islice(local, _RENEWERS) else ()
+        local = tuple(n for n in view.undialable if view.members[n].region == context.me.region)
+        if context.me.name in (first := local[:_RENEWERS]):
+            return view.undialable
+        doors = (self._doors.get(view.members[name]) for name in first)
+        return local if all(door and door.failed and not door.reached for door in doors) else first
 
     def _near(self) -> list[str]:
         """While undialable members vote beside the only other one, they find out who shares a

@@ -45,6 +45,8 @@ from swarmfill.roots import Lineage, Table
 
 _Said = TypeVar("_Said", events.Contribute, events.RootReport)
 
+_STOPPED_MOTION_S = 5.0
+"""How often a motion is repeated with no majority. Each copy is then passed on many times."""
 TICK_S = 0.1
 _FOUNDER_BACKLOG_BYTES = 128 << 20
 _MAX_SOURCES = 16
@@ -81,6 +83,7 @@ class Node:
         self.phase = Phase.IDLE
         self._displacements: dict[int, int] = {}
         """For each namesake's process, by one of its incarnations. Whoever began it starts at 1."""
+        self._repeated_at = 0.0
         self._motions: dict[events.Dissent | events.Handover, bytes] = {}
         """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
@@ -722,6 +725,9 @@ class Node:
         self._swept_at = context.clock.now
         context.outputs += map(Disconnect, context.peers.sweep())
         self.succession.call()
-        self._send_motions()
+        is_stopped = self.heartbeats.stalls.current.cause == "majority"
+        if not is_stopped or context.clock.now - self._repeated_at > _STOPPED_MOTION_S:
+            self._repeated_at = context.clock.now
+            self._send_motions()
         if self.replica and (context.member or self._requester.admitting):
             self._knocker.poll()
