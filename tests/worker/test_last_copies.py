@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -18,6 +19,7 @@ import pytest
 import swarmfill
 from swarmfill import headroom
 from swarmfill.checkpoint import mend
+from swarmfill.checkpoint.draft import Draft
 from swarmfill.group import events
 from swarmfill.net import files
 from swarmfill.net.authority import throwaway_run
@@ -260,6 +262,32 @@ def test_after_a_notice_the_rescue_file_comes_first_and_the_save_outlasts_an_out
         signal.raise_signal(signal.SIGTERM)
         assert step_in(worker.save(bucket.url)) == 3
         assert set(rescued) == {3} and machine.rescued() == []
+
+
+def test_a_notice_brings_a_rescue_file_though_no_signal_ends_the_hung_call(machine, monkeypatch):
+    def on_a_hard_mount(draft, *arguments, place=Draft.place):
+        monkeypatch.setattr(Draft, "place", place)
+        # Unlike Python's own waits, `system` goes on waiting after a signal.
+        found = f"ls {machine.folder}/{rescue.FOLDER_PREFIX}*/{rescue.FILE_NAME}"
+        wait = f"for _ in $(seq 60); do {found} && exit 0; sleep 1; done; exit 1"
+        statuses.append(os.system(f"kill {os.getpid()}; {wait}"))
+        return place(draft, *arguments)
+
+    statuses = []
+    monkeypatch.setattr(Draft, "place", on_a_hard_mount)
+    monkeypatch.setattr(backup, "shares_first_disk", lambda _: False)
+    with machine.worker() as worker:
+        worker.save(machine.folder / "checkpoint")
+    assert statuses == [0] and signal.set_wakeup_fd(-1) == -1
+
+
+def test_a_program_keeps_its_own_wakeup_descriptor(machine):
+    receiver, sender = socket.socketpair()
+    with receiver, sender, machine.worker() as worker:
+        sender.setblocking(False)
+        signal.set_wakeup_fd(sender.fileno())
+        worker.save(machine.folder / "checkpoint")
+        assert signal.set_wakeup_fd(-1) == sender.fileno()
 
 
 def test_a_last_save_gives_up_in_the_end_and_its_rescue_file_stays(machine, monkeypatch):

@@ -33,6 +33,7 @@ from swarmfill.net import files
 from swarmfill.state.layout import Capture, State
 from swarmfill.worker import notice
 from swarmfill.worker.saving import backup
+from swarmfill.worker.saving.overhearing import Overhearer
 from swarmfill.worker.saving.saver import Saver
 
 log = logging.getLogger(__name__)
@@ -251,6 +252,7 @@ class Rescue:
         self._damaged_step: int | None = None
         """The step of the last attempt to write that file."""
         heard.on_signal = self._begin_watch
+        self._overhearer = Overhearer(self._watch_this_wait)
 
     def note_step(self, stepped: events.Stepped) -> None:
         if any(stepped.farewells.get(name) != events.IN_ORDER for name in stepped.departed):
@@ -299,10 +301,11 @@ class Rescue:
         def note_progress() -> None:
             self._waiting_since = self._waiting_since and time.monotonic()
 
-        self._notice.listen()
+        listening = self._overhearer.listening if self._notice.listen() else contextlib.nullcontext
         self._waiting_since, self._wait_reason = time.monotonic(), reason
         try:
-            yield note_progress
+            with listening():
+                yield note_progress
         finally:
             self._waiting_since = None
 
@@ -406,6 +409,7 @@ class Rescue:
         was_stopped = self._was_stopped or self._notice.count > self._notice.answered
         with self._lock:
             self._closed, self.samplers = True, tuple
+            self._overhearer.close()
             if self._ended_well and (self._is_passed or not was_stopped):
                 self._delete(_ALONE, _ENDING)
             for path in self._files:
@@ -451,6 +455,16 @@ class Rescue:
                 threading.Thread(target=self._watch, name="swarmfill-rescue", daemon=True).start()
             except RuntimeError:
                 self._watching = False
+
+    def _watch_this_wait(self) -> None:
+        """Stands in for `_watch` until the signal's handler has run, or can."""
+        came_at = time.monotonic()
+        while (since := self._waiting_since) and not (self._watching or self._closed):
+            if time.monotonic() > max(came_at, since) + notice.WAIT_S and self._saver.ready:
+                with self._lock:
+                    self._write_last(self._wait_reason)
+                return
+            time.sleep(notice.LOOK_EVERY_S)
 
     def _watch(self) -> None:
         heard = self._notice
