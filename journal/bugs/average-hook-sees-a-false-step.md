@@ -10,6 +10,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** It is set forward once the hook has asked `should_update`. In a run of size 1 the hook is not watched at all.
 
-**Cost.** A hook that makes the updates itself has [an entry of its own](larger-run-refuses-an-averages-own-updates.md).
+**Cost.** A hook that makes the updates itself has [an entry of its own](own-averaging-hook-refuses-joiners.md).
 
 **Test.** `tests/torch/integrations/test_together.py::test_a_hook_sees_that_the_group_has_updated_its_average`

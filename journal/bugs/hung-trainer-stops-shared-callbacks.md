@@ -12,5 +12,6 @@ Subject: Connectors. Rank 3. Fixed.
 The usual 2.4 s would make lateness ordinary again, and each time a large state would be fetched. A first step may compile, and keeps the long wait, as do [the program's own hooks](hung-hook-stops-shared-callbacks.md).
 
 **Cost.** Such a trainer sends its sidecar two small messages around each of those phases. One that stalls there for over 30 s now misses steps, and so loses what it alone had noted in a large state.
+In a group of two, the epoch's end waits as long again for the hung trainer's batch, since a trainer is dropped after twice its deadline.
 
 **Test.** `tests/torch/integrations/test_hangs.py`

@@ -8,7 +8,7 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** [The temporary folder](save-hooks-refuse-the-joiner.md) had the name of the donor's last save, however old. Before any save it had the step whose turn had not ended yet.
 
-**Fix.** A save or a resume notes where its folder's name has the step. The hooks get that name with the step at which the present turn began, which is what a checkpoint of that moment would be called. Other numbers [stay as they were](own-count-in-a-folders-name.md).
+**Fix.** A save or a resume notes where its folder's name has the step. The hooks get that name with the step at which the present turn began, which is what a checkpoint of that moment would be called. Other numbers, and hooks that save no state, have [an entry of their own](own-count-in-a-folders-name.md).
 
 **Cost.** A saving hook that raises is tried with up to 12 names, where it was 8.
 

@@ -16,7 +16,8 @@ joiner replays steps without it.
 **Options that lost.** The first fix raised in a run of size 1 too, and so refused a program that 028297a ran rightly. To take a left-out update back would need another copy of the
 average, and would change a state that joiners may be reading. It was not built.
 
-**Cost.** Until [a later fix](own-averaging-hook-refuses-joiners.md), nobody could join a run of size 1 whose subclass had its own hook.
+**Cost.** [Nobody can join](own-averaging-hook-refuses-joiners.md) a run of size 1 whose subclass has its own hook, even one that only logs. The joiner is refused before it starts; at 028297a it ended with another
+average.
 
 **Test.** In `tests/torch/integrations/test_alone.py`: `test_a_lone_workers_hook_may_leave_out_an_update_of_its_average`,
 `test_an_average_over_epochs_has_the_one_that_max_steps_cuts_short` and `test_an_average_over_epochs_has_the_one_that_a_request_to_stop_cuts_short`. Also

@@ -1,15 +1,14 @@
-# Nobody could join a Lightning run of size 1 whose average had its own hook
+# Nobody can join a Lightning run of size 1 whose average has its own hook
 
-Subject: Connectors. Rank 4. Fixed.
+Subject: Connectors. Rank 4. Open.
 
 **Found by.** A model that read what the journal admits.
 
-**How it showed.** The joiner got `ConfigError` before it started, even if the hook only logged.
+**How it shows.** The joiner gets `ConfigError` before it starts, even if the hook only logs. In a larger run, a hook that makes the updates itself is refused.
 
-**Cause.** A joiner replays steps without that hook, so the founder kept the average by itself. [To make every such average the group's](lightning-average-differs.md) had refused lone programs that work.
+**Cause.** A joiner replays steps without that hook, and nothing shows beforehand whether the hook leaves out updates.
 
-**Fix.** Each worker's hook updates its own average, and a joiner fetches that like any callback's large state. A larger run [still refuses some hooks](larger-run-refuses-an-averages-own-updates.md).
+**Tried.** [To make every such average the group's](lightning-average-differs.md) refused lone programs that work. To fetch it like a callback's state let workers join, but an independent test found that one which was late at the run's end
+returned an old average as its final weights, with a loss of 0.608 for 0.165. That is worse than the refusal, and was undone.
 
-**Cost.** Such a run now [waits for its workers' hooks](../callbacks-states.md), and stops while a joiner fetches the average.
-
-**Test.** `tests/torch/integrations/test_averages.py::test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined`
+**Test.** `tests/known/test_connectors.py::test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined`

@@ -4,9 +4,11 @@ Subject: Connectors. Rank 2. Limit.
 
 **Found by.** A model, as what [the fix for steps](joiners-hook-reads-an-old-step.md) leaves.
 
-**How it shows.** An Accelerate loop names its folders by a count that is not the group's step, and a loading hook reads it from there. A joiner gets the number of the donor's last save. If the saving hooks write the same on both, the joiner's loading hooks [do not run at all](a-save-makes-stateless-hooks-load.md).
+**How it shows.** An Accelerate loop names its folders by a count that is not the group's step, and a loading hook reads it from there. A joiner gets the number of the donor's last save. If the saving hooks write the same on both, the joiner's loading hooks [do not run at all](a-save-makes-stateless-hooks-load.md), so it then lacks even a count that is the group's step.
+
+**Tried.** To run the loading hooks whenever the names differ rounded a joiner's live weights, where the hooks stored them in bfloat16.
 
 **Why it is a limit.** Two programs save to `state_3` at step 4. One numbers its saves, and the other counts its batches from 0. They make the same calls and write the same files, but two steps later one's number is 3 and the other's is 5. No rule gives both the right one.
 The count is a variable of the loop's own until the next save. It is shared if a hook writes it to a file, or if it is in a registered object.
 
-**Test.** `tests/known/test_connectors.py::test_the_name_for_a_joiners_hooks_has_the_loops_own_count`
+**Test.** `tests/known/test_connectors.py::test_the_name_for_a_joiners_hooks_has_the_loops_own_count` and `test_a_loading_hook_reads_the_step_although_the_saving_hooks_keep_nothing`

@@ -1,13 +1,14 @@
 """Open bugs in restores and the connectors."""
 
-import contextlib
 import time
+from types import SimpleNamespace
 
 import pytest
 import torch
 
 from swarmfill import ConfigError
 from swarmfill.torch.integrations.accelerate_states import SaveStateHooks
+from swarmfill.torch.integrations.averaging import Averaging
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.integrations.pairs import tell, told
@@ -81,10 +82,23 @@ def test_the_name_for_a_joiners_hooks_has_the_loops_own_count(group):
     assert SaveStateHooks(loop.accelerator).state_dict()["naming"][0] == f"state_{loop.index - 1}"
 
 
-@known("larger-run-refuses-an-averages-own-updates")
-def test_a_hook_may_leave_out_an_update_of_its_average_in_a_larger_run(together):
-    def work(group, _):
-        with contextlib.suppress(ConfigError):
-            return fit(group(), callback=gated(Averaged, "on_train_epoch_end", 2)).global_step
+@known("own-averaging-hook-refuses-joiners", ConfigError)
+def test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined(group):
+    (joiner := group()).founds = False
+    own = gated(Averaged, "on_train_epoch_end", 0)()
+    assert Averaging(SimpleNamespace(lightning_module=None, callbacks=[own]), joiner).options()
 
-    assert together(work) == [9, 9]
+
+@known("validation-sees-the-epochs-own-update")
+def test_an_average_over_epochs_is_validated_before_its_update_as_under_lightning(group):
+    assert fit(group(), callback=Averaged).seen == fit(None, callback=Averaged).seen
+
+
+@known("own-count-in-a-folders-name")
+def test_a_loading_hook_reads_the_step_although_the_saving_hooks_keep_nothing(group):
+    (loop := Loop(group())).run(epochs=1)
+    given = []
+    loop.accelerator.register_save_state_pre_hook(lambda *_: None)
+    loop.accelerator.register_load_state_pre_hook(lambda _, folder: given.append(folder))
+    (hooks := SaveStateHooks(loop.accelerator)).load_state_dict(hooks.state_dict())
+    assert given

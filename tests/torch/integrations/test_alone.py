@@ -1327,6 +1327,12 @@ def test_a_lone_workers_hook_may_leave_out_an_update_of_its_average(group, kind,
     assert_near(ours, plain)
 
 
+def test_nobody_joins_a_lone_worker_that_keeps_its_average_by_itself(group):
+    (joiner := group()).founds = False
+    with pytest.raises(ConfigError, match=r"Late has its own on_train_epoch_end.*should_update"):
+        fit(joiner, callback=gated(Averaged, "on_train_epoch_end", 2))
+
+
 @pytest.mark.parametrize("step", [3, 6, 8, 18])
 def test_an_average_over_epochs_has_the_one_that_a_request_to_stop_cuts_short(group, step):
     class Stopping(Judged):

@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
+from tests.torch.integrations.pairs import together as together
 from tests.torch.integrations.programs import Loop
 from tests.torch.integrations.programs import group as group
 from tests.torch.integrations.tools import alone as alone
@@ -76,3 +77,21 @@ def test_a_checkpoint_without_the_count_takes_any_that_lags(group):
     with pytest.raises(ConfigError, match="cannot follow"):
         run(group, 12, itertools.count(111), "saved")
     assert run(group, 12, itertools.count(4), "saved") == 12
+
+
+def test_a_pair_may_work_out_its_count_from_the_loaders_length(together):
+    def work(group, _):
+        for epoch in range(2):
+            loop = Loop(group(), [torch.ones(2)] * 16)
+            counts = itertools.count(epoch * len(loop.loader) + 1)
+            if epoch:
+                loop.accelerator.load_state("saved")
+            for _ in loop.accelerator.epochs(steps=4 * (epoch + 1)):
+                for batch in loop.loader:
+                    loop.backward(batch)
+                    loop.first.step(), loop.second.step()
+                    loop.scheduler.step(next(counts))
+            loop.accelerator.save_state("saved")
+        return loop.group.step
+
+    assert together(work) == [8, 8]

@@ -97,9 +97,7 @@ class Accelerator(accelerate.Accelerator):
             iterates=False,  # `prepare` makes a loader of its own.
             hooked=hooked,
         )
-        self._progress.begin_counts(
-            self._schedulers, group.steps_in(self._loader.target, accumulate)
-        )
+        self._progress.begin_counts(self._schedulers, len(self._loader) / accumulate)
         try:
             while group.replica.steps_left():
                 self._in_epoch, self._outer, step = False, None, group.worker.core.step
@@ -476,14 +474,17 @@ class _Progress:
         """By each scheduler's `id`."""
         self._saved_counts: list[Any] = []
 
-    def begin_counts(self, schedulers: list[Any], epoch_steps: int) -> None:
-        """A loop may work out its count from the epoch, or read it from the scheduler."""
+    def begin_counts(self, schedulers: list[Any], epoch_steps: float) -> None:
+        """A loop may read its count from the scheduler, or work it out for one worker or all."""
         group, saved, self._saved_counts = self._group, dict(enumerate(self._saved_counts)), []
         self.counts.clear()
-        start = group.replica.sampler.epoch * epoch_steps
-        by_data = start, start + group.replica.epoch_step, int(group.replica.progress * epoch_steps)
+        replica, exact = group.replica, (epoch_steps, epoch_steps / group.size)
+        by_data: list[int] = []
+        for length in {*map(math.floor, exact), *map(math.ceil, exact)}:
+            start = replica.sampler.epoch * length
+            by_data += start, start + replica.epoch_step, int(replica.progress * length)
         for at, each in enumerate(schedulers):
-            count, own = self.counts[id(each)], getattr(each.scheduler, "last_epoch", start)
+            count, own = self.counts[id(each)], getattr(each.scheduler, "last_epoch", group.step)
             if group.founds:
                 count.found(group.step, saved.get(at), (*by_data, own))
 

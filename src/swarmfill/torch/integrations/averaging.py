@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import copy
 import functools
 from collections.abc import Callable
 from typing import Any
@@ -12,7 +11,6 @@ from lightning.pytorch import callbacks
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations.group import Group
-from swarmfill.torch.integrations.hooked import Kept
 
 _HOOKS = {"on_train_batch_end": "step_idx", "on_train_epoch_end": "epoch_idx"}
 
@@ -23,8 +21,12 @@ class Averaging:
         kind = getattr(callbacks, "WeightAveraging", ())
         self._callbacks: list[Any] = [each for each in trainer.callbacks if isinstance(each, kind)]
         own = [each for each in self._callbacks if group.size == 1 and _own_hooks(each)]
-        self.kept = [_kept_by(each) for each in own]
-        """The averages that the loop's hooks update. They are shared like a callback's state."""
+        if own and not group.founds:
+            raise ConfigError(
+                f"{type(own[0]).__name__} has its own {_own_hooks(own[0])[0]}, so the founder of a "
+                "run of size 1 keeps that average by itself, and nobody can join. Nothing was "
+                "started. Decide in should_update, and move the rest to another callback."
+            )
         self._rules = [(each, each.should_update) for each in self._callbacks if each not in own]
         """The callbacks whose average is the group's."""
         self._undo, self._pause = contextlib.ExitStack(), contextlib.ExitStack()
@@ -32,8 +34,6 @@ class Averaging:
         """The `_swap_models` of each callback whose average is in the model."""
         self._updated: dict[tuple[int, str], int] = {}
         """By a callback's `id` and the kind of index: that of the group's last update."""
-        self._earlier: dict[int, Any] = {}
-        """By a callback's `id`: its average before the update for the epoch that is ending."""
         self._asked = False
         self._show_latest: Callable[[], None] = lambda: None
 
@@ -49,9 +49,8 @@ class Averaging:
         """Until they `leave`, callbacks change the average and the weights only to validate."""
         for each in self._callbacks:
             rule = next((rule for shared, rule in self._rules if shared is each), None)
-            swap_models = functools.partial(self._swap_earlier, each, each._swap_models)
             own: dict[str, Any] = {
-                "_swap_models": functools.partial(self._swap, swap_models),
+                "_swap_models": functools.partial(self._swap, each._swap_models),
                 "_copy_average_to_current": functools.partial(
                     self._end, leave, each._copy_average_to_current
                 ),
@@ -71,7 +70,6 @@ class Averaging:
 
     def hand_back(self) -> None:
         self._undo.close()
-        self._earlier.clear()
 
     def _swap(self, swap_models: Callable[[Any], None], model: Any) -> None:
         """Lightning exchanges the values in place, so nobody may read the state meanwhile."""
@@ -85,18 +83,9 @@ class Averaging:
         if not self._swapped:
             self._pause.close()
 
-    def _swap_earlier(self, each: Any, swap_models: Callable[[Any], None], model: Any) -> None:
-        """Lightning validates before an epoch's update, which the group makes in the last step."""
-        average = each._average_model
-        each._average_model = self._earlier.get(id(each), average)
-        try:
-            swap_models(model)
-        finally:
-            each._average_model = average
-
-    def _end(self, leave: Callable[[], object], load: Any, model: Any) -> None:
+    def _end(self, leave: Callable[[], object], copy: Any, model: Any) -> None:
         leave()
-        load(model)
+        copy(model)
 
     def _should_update(
         self,
@@ -107,8 +96,6 @@ class Averaging:
     ) -> bool:
         """The group makes every update but that for an epoch which a request to stop cuts short."""
         self._asked = True
-        if epoch_idx is not None:
-            self._earlier.clear()
         self._show_latest()  # Lightning's hook has compared it by now.
         replica = self._group.replica
         cut = replica.epoch_step and (replica.stopped or replica.steps_left())
@@ -144,35 +131,13 @@ class Averaging:
             epochs.append(replica.sampler.epoch)
         places = [("step_idx", step - 1)]
         places += [("epoch_idx", epoch) for epoch in epochs]
-        self._earlier.clear()
         for each, is_due in self._rules:
             for kind, index in [(kind, at) for kind, at in places if is_due(**{kind: at})]:
                 self._updated[id(each), kind] = index
-                if kind == "epoch_idx" and self._module.trainer.enable_validation:
-                    self._earlier[id(each)] = _host_copy(each._average_model)
                 each._average_model.update_parameters(self._module)
                 each._latest_update_step = step
         if own := self._group.options.get("after_step"):
             own(step)
-
-
-def _host_copy(average: Any) -> Any:
-    tensors = *average.module.parameters(), *average.module.buffers()
-    moved = {id(each): each.detach().to("cpu", copy=True) for each in tensors}
-    (twin := copy.copy(average))._modules = {"module": copy.deepcopy(average.module, moved)}
-    return twin
-
-
-def _kept_by(callback: Any) -> Kept:
-    def read() -> tuple[int, int, Any]:
-        latest = callback._latest_update_step, callback._latest_update_epoch
-        return *latest, callback._average_model.state_dict()
-
-    def write(state: tuple[int, int, Any]) -> None:
-        callback._latest_update_step, callback._latest_update_epoch, average = state
-        callback._average_model.load_state_dict(average)
-
-    return Kept(callback, read, write)
 
 
 def _own_hooks(callback: Any) -> list[str]:

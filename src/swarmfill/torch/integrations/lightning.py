@@ -145,7 +145,7 @@ class Strategy(SingleDeviceStrategy):
             saved=saved,
             tally=_tally_of(trainer),
             further=self._averaging.options(),
-            hooked=kept_by(trainer) + self._averaging.kept,
+            hooked=kept_by(trainer),
         )
         self._left_at = None
         self._averaging.take_over(self._require_end)
