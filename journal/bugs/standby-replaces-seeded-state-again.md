@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** A join publishes its state before the worker stands by, so the save passed for a member's. And only the current checkpoint was compared.
 
-**Fix.** The save itself asks whether the worker is a standby. A file or manifest beside the checkpoint gets the same comparison as the current one.
+**Fix.** The save itself asks whether the worker is a standby. A file or manifest beside the checkpoint gets the same comparison as the current one. So does a file that becomes an earlier one, which a second test found.
 
 **Cost.** A standby that saves beside a member's file reads that file through.
 
