@@ -25,3 +25,9 @@ A state that is not streaming's [pays for three hashes a step](bugs/large-states
 | from `join`'s return until its work counts, s | 0.81, 0.78, 0.77 | 0.94, 0.70, 1.07 |
 
 A 16-bit model and the join of 300 MB have yet to be timed.
+
+## A join over narrow uplinks
+
+A join of 480 MB over three uplinks of 40 Mbit/s seemed to have become dearer: it cost the group 2.2 to 3.9 s in four runs at 5722e5bd, and nothing at 22d16f27.
+But the usual step was timed 8 s into the run, when 22d16f27 still hashed every step in full. Its later steps were quicker, which hid the loss. Timed after 30 s, it lost 2.1 and 2.5 s.
+Each step of that long pull takes about 30 ms more there, and 30 to 55 ms more now. All runs were on four busy cores. Slow links are outside promise 5.
