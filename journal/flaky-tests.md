@@ -83,3 +83,8 @@ At 01f64e6, `make test` took 69 minutes on two cores of a busy machine, and 3 of
 | Both cases of a socket that is made during a fork: the child crashed inside `os.fork`. | The test forked from a second thread, so the child freed the main thread's locals. Forking that way after each test of the adapter gave a child that hung, in PyTorch's cache for DTensors, as it destroyed a gloo group. The crash itself did not repeat. Swarmfill keeps no Python object in a thread's locals. | The main thread forks, and the second makes the socket. Without the gate both cases still fail. |
 | A donor whose copy had rotted was credited with bytes, in 2 runs of about 270. | The test rotted a copy that another joiner held, and nothing made the donor serve from that copy: it passed with no rot too. I first blamed the order of the slots, and it failed again, in 1 run of 59. | Every copy rots as soon as it is hashed, the other donor is slow, and the rotten one must have sent something. It fails with no rot, and passed 48 runs of 48 under load. |
 | After `tune`, one multipath route lacked its window. | Not found. It did not repeat in over 200 runs on two busy cores. | The assertion names the address and what `ip` answered. |
+
+## A stand-in that was as slow as its group
+
+`test_a_device_and_a_cpu_roll_in_from_each_other` failed once at a load of 120 on 32 cores. The joiner on the stand-in took 145 ms for an update, and stayed two steps behind a founder on the CPU that rested for only 10 ms.
+The product rightly refuses a joiner that does not gain. The founder now rests in proportion to its own step, so the joiner has room on a busy machine too. The pull still gets one group of parts for each step, and no assertion changed.

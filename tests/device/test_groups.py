@@ -85,6 +85,7 @@ def test_a_device_and_a_cpu_roll_in_from_each_other(members, places, compression
         Trainer(seed, portable, device=place, compression=compression())
         for seed, place in enumerate(places)
     )
+    members.slack = 2  # The stand-in takes about as long to apply an update as a CPU takes to step.
     members.start(founder)
     worker = trainer.training.join(members.config())
     assert_rolled(members.assert_trains_alike(trainer, worker), trainer)

@@ -82,6 +82,8 @@ class Group:
         self.configs, self.stack, self.members = configs, stack, []
         self._threads, self._stop = stack.enter_context(ThreadPoolExecutor(3)), threading.Event()
         self._jobs = []
+        self.slack = 0
+        """After each step, a member rests for so many times as long."""
 
     def config(self, budget_bytes=BUDGET_BYTES):
         own = self.configs[len(self.members)]
@@ -95,8 +97,11 @@ class Group:
     def run(self, trainer, worker):
         def train():
             with worker:
-                while not self._stop.wait(0.01):
+                took_s = 0.0
+                while not self._stop.wait(0.01 + self.slack * min(took_s, 0.15)):
+                    began = time.monotonic()
                     trainer.step(worker)
+                    took_s = time.monotonic() - began
 
         self.members.append((trainer, worker))
         self._jobs.append(self._threads.submit(train))
