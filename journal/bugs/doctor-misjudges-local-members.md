@@ -8,8 +8,8 @@ Subject: Views. Rank 2. Fixed.
 
 **Cause.** One set of members served for the links, the join and the updates, and [an earlier fix](doctor-measures-the-worker-beside-it.md) took the local ones out of all three.
 
-**Fix.** The links and the step are measured with members elsewhere, which it seeks beyond a join's donors if need be. The join and the updates come from all of a join's donors, and it names the local ones. Every loopback address is local.
+**Fix.** The links and the step are measured with members elsewhere, which it seeks beyond a join's donors if need be. The join and the updates come from all of a join's donors, and it names the local ones. The updates are held against the links' rate; at first that was the local donors', which a second test found. Every loopback address is local.
 
 **Cost.** One more sample on such a host.
 
-**Test.** `tests/cli/test_views.py::test_doctor_counts_a_local_member_for_the_join_and_the_updates_but_not_the_links`, and the two tests after it.
+**Test.** `tests/cli/test_views.py::test_doctor_counts_a_local_member_for_the_join_and_the_updates_but_not_the_links`, and the three tests after it.

@@ -8,7 +8,7 @@ Subject: Operators. Rank 3. Fixed.
 
 **Cause.** Whoever was seen for 15 s counted as a twin, and a leaving member took its place back like any other.
 
-**Fix.** A worker tells its sidecar that it has been told to stop, and its status says so. It is then nobody's twin, and does not ask for its place while a namesake has that. Its trainer sees a stall, and so saves. This ends if the program trains on after its save.
+**Fix.** A worker tells its sidecar that it has been told to stop, and its status says so. It is then nobody's twin, and does not ask for its place while a namesake has that. Its trainer sees a stall, and so saves. This ends if the program trains on after its save. Two that also share an address [still disturb each other](namesakes-at-one-address.md).
 
 **Cost.** One short thread for each notice.
 

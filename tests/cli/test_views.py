@@ -14,7 +14,7 @@ from swarmfill.group.node.status import MemberStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link
 from swarmfill.ops import probe, wire
-from swarmfill.ops.diagnosis import Sample, diagnose
+from swarmfill.ops.diagnosis import Sample, Updates, diagnose
 from swarmfill.ops.probe import measure
 from swarmfill.ops.sampling import Sampling
 from tests.cli.site import eventually
@@ -58,7 +58,7 @@ def beside(run, monkeypatch):
     """Member `a` is on this machine, and 100 times as fast as the link to `b`."""
 
     def sample(credentials, members, *_):
-        return Sample(((1.0, 10**8 if "a" in members else 10**6),), 10**8, 0.0)
+        return Sample(((1.0, 1), (100.0, 10**10 if "a" in members else 10**8)), 10**10, 0.0)
 
     monkeypatch.setattr(Link, "is_local", property(lambda link: link.peer.name == "a"))
     monkeypatch.setattr(probe, "_sample", sample)
@@ -70,8 +70,13 @@ def beside(run, monkeypatch):
 
 
 def test_doctor_counts_a_local_member_for_the_join_and_the_updates_but_not_the_links(beside):
-    said = diagnose(beside(), 10**8)
-    assert (said.transfer_s, said.gbps) == (1.0, 0.008) and said.update_bytes >= 4000
+    said = diagnose(beside(), 10**10)
+    assert (said.transfer_s, said.gbps) == (100.0, 0.008) and said.update_bytes >= 4000
+
+
+def test_doctor_holds_the_updates_against_the_links_even_beside_a_member(beside):
+    measured = dataclasses.replace(beside(), updates=Updates(update_bytes=10**7, period_s=1))
+    assert diagnose(measured, 10**8).limit == "updates"
 
 
 def test_doctor_looks_past_the_local_members_for_a_link(beside, monkeypatch):

@@ -170,6 +170,22 @@ def test_revoke_names_a_moved_workers_old_self(run):
     assert f"b, last at {old.address}, was lost earlier and is silent." in done.stdout
 
 
+@pytest.mark.parametrize("enter", [swarmfill.join, swarmfill.standby])
+def test_revoke_names_a_predecessor_that_had_its_successors_address(run, enter):
+    def is_known():
+        group = run.ask(a, wire.AskStatus(), wire.Status).group
+        return "b" in [each.name for each in (*group.members, *group.learners)]
+
+    with run.found("a") as a:
+        config = dataclasses.replace(run.config("b", a), listen=free_address())
+        for is_successor in False, True:
+            with enter({}, id, config):
+                eventually(is_known)
+                done = run.revoke_as_operator("thief", a)
+            assert done.exit_code == 0
+            assert (f"b at {config.listen}#earlier" in done.stdout) == is_successor
+
+
 def add_to_first_view(monkeypatch, **fields):
     """One more member, which is dropped just after `revoke` has looked."""
 

@@ -139,8 +139,8 @@ class Admin:
         known = None
         while True:
             await asyncio.sleep(_GLANCE_S)
-            members = view.members.values() if (view := self._group.view) else ()
-            if (now := {*self._group.learners(), *(each.address for each in members)}) != known:
+            incarnations = self._group.incarnations()
+            if (now := (incarnations, {*self._group.learners()})) != known:
                 known = now
                 self._look()
 
@@ -185,6 +185,7 @@ class Admin:
 
     def _look(self) -> GroupStatus:
         self._lost.note(group := self._group.status(), self._group.learners())
+        self._lost.note_processes(self._group.incarnations())
         return group
 
     async def _serve_metrics(self, address: str) -> None:

@@ -151,8 +151,8 @@ class Diagnosis:
 
 
 def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
-    pull, updates, link_rate = measured.pull, measured.updates, measured.together.bytes_per_s
-    transfer_s, rate = pull.transfer_s(state_bytes), pull.bytes_per_s
+    updates = measured.updates  # They cross the links even if the state need not.
+    transfer_s, rate = measured.pull.transfer_s(state_bytes), measured.together.bytes_per_s
     far_s = max(neighbor.rtt_s for neighbor in measured.neighbors)
     quiet_s = max(transfer_s, _SIDECAR_START_S) + _ADMISSION_ROUND_TRIPS * far_s
     join_s = _among_updates(quiet_s, updates, rate)
@@ -170,10 +170,10 @@ def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
     elif buffered:
         limit, explanation, join_s = "kernel buffers", _BUFFERED_UPDATES, math.nan
     near_s = min(neighbor.rtt_s for neighbor in measured.neighbors)
-    sync_s = 2 * updates.update_bytes / link_rate + _SYNC_ROUND_TRIPS * near_s  # Out and back.
+    sync_s = 2 * updates.update_bytes / rate + _SYNC_ROUND_TRIPS * near_s  # Out and back.
     return Diagnosis(
         state_bytes=state_bytes,
-        gbps=link_rate / GBPS,
+        gbps=rate / GBPS,
         transfer_s=transfer_s,
         join_s=join_s,
         update_bytes=int(updates.update_bytes),

@@ -203,6 +203,13 @@ class GroupService:
     def learners(self) -> Sequence[str]:
         return self._node.context.learner_addresses() if self._node.view else ()
 
+    def incarnations(self) -> dict[tuple[str, str], int]:
+        """Of the members, and of the learners that this worker hears, by name and address."""
+        if not (view := self._node.view):
+            return {}
+        fed = {(x.name, x.address): x.incarnation for x in self._node.context.learners()}
+        return {(x.name, x.address): x.incarnation for x in view.members.values()} | fed
+
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)
 
