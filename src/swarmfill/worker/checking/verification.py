@@ -225,7 +225,7 @@ def changed_at_rest(step: int, parts: Sequence[str] = ()) -> NotReproducible:
 
 def left_in_dispute(step: int) -> NotReproducible:
     return NotReproducible(
-        f"Every member has left, and this copy of step {step} differs from the root that they "
+        f"The other members are gone, and this copy of step {step} differs from the root that they "
         "logged. A bit may have flipped in it, so prefer a member's checkpoint to its rescue file."
     )
 

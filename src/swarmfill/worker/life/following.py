@@ -112,6 +112,20 @@ class Following:
                 )
             case effects.Promoted():
                 life.is_promoted = True
+        yield from self._refuse_disputed_run()
+
+    def _refuse_disputed_run(self) -> Flow[None]:
+        """A member stops if the run is left to its disputed copy, since it alone would audit that.
+
+        It first catches up, so that its rescue file has every step, and serves nobody meanwhile.
+        """
+        life = self._life
+        latest = life.latest_standing if life.is_verified and life.verification.disputes else None
+        if latest and latest.run == life.run and latest.member and latest.needed:
+            if life.backlog:
+                yield effects.Withdraw()
+            elif life.step >= latest.step:
+                raise verification.left_in_dispute(life.step)
 
     def _hand_over(self, standing: events.Standing, handover: events.Handover) -> Flow[None]:
         life = self._life
