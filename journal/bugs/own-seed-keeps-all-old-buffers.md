@@ -9,6 +9,7 @@ Subject: States. Rank 2. Fixed.
 **Cause.** The standby decided for the whole seeded state whether it was the program's.
 
 **Fix.** It decides for each entry: a value at the top of a tree, or one of the adapter's buffers, extra states and `seeded` objects. An entry that the program has changed, added or removed stays so, and the others are loaded from a member.
+Entries that share memory or an object are kept together. At first they were not, and an independent test, by a model, saw a promotion replace a view of a kept buffer.
 Deciding for each leaf lost, since a generator whose key was set would get a member's position.
 
 **Cost.** None in time. Values that belong together must now share an entry, or else be set in the function that `promote` takes.

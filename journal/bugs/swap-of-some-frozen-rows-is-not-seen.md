@@ -12,6 +12,6 @@ Subject: States. Rank 2. Fixed.
 A step with no such seal hashes all parameters as it is published, frozen ones and those on a device too. Those steps are a founder's first, one that is published again, and streaming's syncs, which have [a limit of their own](frozen-swap-outlasts-a-sync.md).
 
 **Cost.** A step of `Replica` on a CPU hashes the trained parameters once less, and each root for a pull twice less. Each sync of streaming hashes the frozen parameters once, on the sync thread, and a model with none pays nothing.
-A hung trainer whose state has flipped anywhere gives no root until it returns, as one with a flipped weight already did. Devices were tested on the stand-in only.
+A busy trainer whose state has flipped anywhere [gives no root until it returns](busy-flipped-donor-gives-no-root.md), as one with a flipped weight already did. Devices were tested on the stand-in only.
 
 **Tests.** `tests/torch/state/test_swaps.py`, `tests/device/test_states.py::test_a_swap_of_one_value_is_seen`

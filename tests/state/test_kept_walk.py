@@ -1,5 +1,6 @@
 """A small state's walk is kept from step to step, and misses no change."""
 
+import contextlib
 import sys
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from swarmfill import _native
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of, store
+from swarmfill.worker.checking.hasher import Hasher
 
 
 def test_a_hash_neither_joins_the_buffers_again_nor_reads_each_arrays_attributes(monkeypatch):
@@ -26,6 +28,13 @@ def test_a_hash_neither_joins_the_buffers_again_nor_reads_each_arrays_attributes
         return sum(each.endswith("outline.py") for each in seen)
 
     assert calls(10_000) == calls(1)
+
+
+def test_nor_does_a_workers_seal_or_check(monkeypatch):
+    root = root_of((tree := Tree({"w": np.zeros(1)})).capture())
+    monkeypatch.setattr(store, "HostStore", None)
+    with contextlib.closing(Hasher()) as hasher:
+        assert hasher.seal(tree) == hasher.root(tree) == root
 
 
 CHANGES = {

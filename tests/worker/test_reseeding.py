@@ -212,3 +212,19 @@ def test_a_standby_that_sets_one_seeded_value_takes_on_a_members_others(tmp_path
         finally:
             stop.set()
     assert own["seed"] == 7 and own["mean"] > first
+
+
+def test_entries_that_share_memory_or_an_object_are_kept_together():
+    def make(n):
+        flat, log = np.full(4, n), [n]
+        views = {"flat": flat, "mean": flat[:2], "seed": flat[2:]}
+        return views | {"rng": {"key": n, "log": log}, "log": log, "apart": n}
+
+    def change(own):
+        held.update(own)
+        own["seed"][:], own["rng"]["key"] = 7, 7
+
+    held = {}
+    own = promoted(make, change)
+    assert own.pop("apart") == 1 and all(own[key] is held[key] for key in own)
+    assert own["flat"].tolist() == [0, 0, 7, 7] and own["rng"] == {"key": 7, "log": [0]}

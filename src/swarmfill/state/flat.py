@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from typing import Any
 
 from swarmfill.state import arrays, codec, collector, sharing
@@ -64,6 +64,20 @@ class Flat:
         if places:
             paths += (p for p, each in outline.array_ids.items() if outline.names[each] in places)
         return paths
+
+    def entangled(self, keys: Collection[Hashable]) -> set[Hashable]:
+        """These keys of the root, and all whose values share an object or memory with theirs."""
+        names, places = self._outline.names, self.memory.places
+        links = [
+            (path[0], place.home if (place := places.get(names.get(each, ""))) else each)
+            for path, each in self.ids.items()
+            if path
+        ]
+        found, count = {*keys}, 0
+        while count < (count := len(found)):
+            shared = {each for key, each in links if key in found}
+            found.update(key for key, each in links if each in shared)
+        return found
 
     def id_at(self, path: Path) -> int | None:
         return self._outline.array_ids.get(path) or self._container_ids.get(path)

@@ -151,13 +151,17 @@ def whole_root(roots: Mapping[int, bytes]) -> bytes:
 
 def root_of(capture: Capture) -> bytes:
     """The root of one step taken whole, so that it is the same whatever parts a worker declares."""
+    return whole_root(whole_hashing(capture).run())
+
+
+def whole_hashing(capture: Capture) -> Hashing:
     from swarmfill.transfer.store import store_of  # It imports numpy, which a sidecar does without.
 
     description, memo = capture.describe(), memo_of(capture)
     if "whole" not in memo:  # To join many small buffers takes longer than to hash them.
         memo["whole"] = divided(description.tensors, None), store_of(capture)
     division, store = memo["whole"]
-    return whole_root(Hashing(division, store, description.values, (COMMON, WHOLE)).run())
+    return Hashing(division, store, description.values, (COMMON, WHOLE))
 
 
 def _grouped(tensors: tuple[Tensor, ...], parts: Parts) -> list[PartGroup]:

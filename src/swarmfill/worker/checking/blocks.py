@@ -13,7 +13,13 @@ from swarmfill._native import BLOCK_BYTES
 from swarmfill.state.layout import Capture, State, keeping_seeded
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
-from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided, whole_root
+from swarmfill.transfer.division import (
+    Division,
+    Hashing,
+    divided,
+    whole_hashing,
+    whole_root,
+)
 from swarmfill.transfer.store import store_of
 
 
@@ -24,9 +30,7 @@ class Blocks(NamedTuple):
 
 
 def blocks_of(capture: Capture) -> Blocks:
-    description = capture.describe()
-    division = divided(description.tensors, None)
-    hashing = Hashing(division, store_of(capture), description.values, (COMMON, WHOLE))
+    hashing = whole_hashing(capture)
     hashes = hashing.hashes()
     return Blocks(whole_root({n: hashing.root(n, each) for n, each in hashes.items()}), hashes)
 
