@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** The save is tried every 2 s, and each try left its whole draft.
 
-**Fix.** Once a draft is whole and synced, it deletes the last draft of its own process, if it supersedes that. At most two exist at once. The first form went by the witnesses' names, and on a file system with no locks it deleted a running pull's draft.
+**Fix.** Once a draft is whole and synced, it deletes the unlocked drafts of the same worker that it supersedes, so at most two exist at once. With no locks, it spares a second-hand draft that its process did not write. The first form deleted a running pull's draft there, and the second forgot a restarted worker's.
 
 **Cost.** Each save reads the header of any other draft beside it.
 

@@ -245,7 +245,8 @@ def test_a_draft_that_was_doubted_or_passed_over_does_not_take_the_name(
     assert swarmfill.restore({"w": np.zeros(1 << 17)}, file) == 1
 
 
-def test_saves_that_cannot_rename_leave_one_draft_and_the_history(tmp_path, monkeypatch):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_saves_that_cannot_rename_leave_one_draft_and_the_history(tmp_path, monkeypatch, restarts):
     for step in range(7):
         save(file := tmp_path / "file", "x", step, state=noise(1))
     limit(monkeypatch, tmp_path, 10)
@@ -253,6 +254,8 @@ def test_saves_that_cannot_rename_leave_one_draft_and_the_history(tmp_path, monk
     monkeypatch.setattr(files, "exchange", fail(errno.EIO))
     state = noise(1)
     for step in 7, 7, 7, 8, 8, 9:
+        if restarts:
+            monkeypatch.setattr(writers, "_last_try", {})
         with pytest.raises(swarmfill.SwarmfillError, match="Input/output"):
             save(file, "x", step, state=state)
     assert steps_in(tmp_path) == [*range(7), 9]
@@ -325,7 +328,8 @@ def test_a_name_that_a_save_has_returned_outlasts_another_save_of_that_step(tmp_
 
 def test_with_no_locks_a_save_spares_the_draft_of_a_pull_from_its_worker(tmp_path, monkeypatch):
     monkeypatch.setattr(fcntl, "flock", fail(errno.ENOLCK))
-    pulled = save_seeded(tmp_path / "other", 1, 0).rename(tmp_path / f"file.partial.{'0' * 12}")
+    pulled = save_seeded(tmp_path / "other", 1, 0, second_hand=True)
+    pulled = pulled.rename(tmp_path / f"file.partial.{'0' * 12}")
     save_seeded(tmp_path / "file", 2, 0)
     assert pulled.exists()
 

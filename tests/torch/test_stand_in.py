@@ -30,7 +30,9 @@ def test_on_a_stand_in(subject):
     run(f"tests/device/test_{subject}.py", STAND_IN="1")
 
 
-@pytest.mark.parametrize("tests", ["streaming", "roll", "not (streaming or roll)"])
+@pytest.mark.parametrize(
+    "tests", ["streaming", "roll and dense", "roll and not dense", "not (streaming or roll)"]
+)
 def test_groups_on_a_stand_in(tests):
     """In one process they would take over a minute, under the time limit of a single test."""
     run("tests/device/test_groups.py", "-k", tests, STAND_IN="1")

@@ -202,17 +202,20 @@ def tidy(target: Path, short_of_room: bool = False, run: bytes = b"") -> None:
 
 
 def drop_failed_tries(draft: Path, target: Path) -> None:
-    """Deletes this process's last draft, lest failing renames fill the disk.
+    """Deletes this worker's drafts that the new one supersedes, lest failing renames fill the disk.
 
-    A failed bid may have renamed that, and a file system with no locks shows no other's as live.
+    With no locks, one that is second-hand may be a live pull's, unless this process wrote it.
     """
     with contextlib.suppress(OSError, ValueError):
         new = Copy(draft)
         last, _last_try[target] = _last_try.get(target), _identity(new)
         for path in {*_drafts(target)} - {draft}:
-            if (old := Copy.at(path)) and _identity(old) == last and supersedes(new, old):
-                with _lock(path, os.O_RDONLY, if_possible=True):
-                    path.unlink()
+            old = Copy.at(path)
+            if old and old.contents.witnesses == new.contents.witnesses and supersedes(new, old):
+                is_own = _identity(old) == last or not old.contents.second_hand
+                with contextlib.suppress(OSError), _lock(path, os.O_RDONLY, if_possible=is_own):
+                    if not _is_shared(path):
+                        path.unlink()
 
 
 def _identity(draft: Copy) -> object:
