@@ -27,5 +27,9 @@ def test_a_copy_of_a_late_flip_is_not_taken_for_a_right_one(seed):
     play(seed)
 
 
+def test_survivors_that_cannot_replay_each_others_steps_can_be_recovered():
+    play(2700003386)
+
+
 def test_a_pull_that_spans_a_recovery_ends_with_the_chosen_state():
     play(2100002463)

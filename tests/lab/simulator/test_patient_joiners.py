@@ -75,3 +75,17 @@ def test_a_changed_state_does_not_stand_while_a_hung_worker_holds_the_right_one(
     flip(world, "w0")
     world.timeline.run(100)
     assert said("Waiting for: w1") and world.whole() and is_clean(world)
+
+
+def test_a_worker_keeps_its_old_copy_on_offer_if_the_only_other_cannot_be_replayed():
+    take_steps(world := group("aaaa", log_steps=4), 20)
+    world.pause("w3", 40)
+    world.timeline.run(8)
+    world.pause("w2", 1000, trainer_only=True)
+    world.timeline.run(12)
+    world.leave("w0")
+    world.leave("w1")
+    world.timeline.run(90)
+    for _ in range(200):
+        world.timeline.run(0.25)
+        assert world.workers["w3"].sidecar.donor.held

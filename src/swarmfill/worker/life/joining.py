@@ -61,7 +61,6 @@ class Joining:
                 trouble = reload
                 if reload.hopeless:
                     break
-                life.step = max(life.step, reload.least_step)  # A donor that hangs stays behind.
                 log.warning("Pulling the state again: %s.", reload)
             tries += 1
         raise JoinRefused(str(trouble), state_changed=True)
@@ -109,7 +108,9 @@ class Joining:
             yield from self._await_donor()
         sources, intact = (trouble.sources, trouble.intact) if trouble else ((), False)
         keeps_seeded = life.phase is Phase.REPAIRING
-        loaded = yield effects.Pull(life.run, sources, life.step, intact, keeps_seeded)
+        # A donor that is stuck would give the same useless step again and again.
+        min_step = life.step if intact else max(life.step, life.least_steps.get(life.run, 0))
+        loaded = yield effects.Pull(life.run, sources, min_step, intact, keeps_seeded)
         life.pulls += 1
         self._require_going(loaded)
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step

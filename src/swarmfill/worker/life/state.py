@@ -44,7 +44,6 @@ class Reload(Exception):
         self.shared = False
         """Whether the proven member that this worker had copied was outvoted too."""
         self.hopeless = bool(behind and behind.hopeless)
-        self.least_step = behind.least_step if behind else 0
         self.has_slow_links = bool(behind and behind.hopeless and behind.sources)
         self.salvageable = bool(behind and not behind.member)
         """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""
@@ -57,6 +56,8 @@ class LifeState:
         self.step = 0
         self.run: bytes | None = None
         self._former_runs: set[bytes | None] = set()
+        self.least_steps: dict[bytes | None, int] = {}
+        """By run, the first step from which the updates may still be kept."""
         self.standing: events.Standing | None = None
         self.stalled = ""
         self.pulls = 0
@@ -201,6 +202,7 @@ class LifeState:
 
     def fall_behind(self, behind: events.Behind) -> Reload:
         reload = Reload(behind.reason, behind)
+        self.least_steps = {behind.run: max(behind.least_step, self.least_steps.get(behind.run, 0))}
         if self.run != behind.run:
             copy = self.custody.offered
             reload.replayable = bool(copy and behind.recovered_step == copy.step)
