@@ -8,7 +8,7 @@ Subject: States. Rank 2. Fixed.
 
 **Cause.** Runs were compared only until the pull began to write.
 
-**Fix.** A run's first answer during the pull is weighed by the same rule. If it wins, the join begins again and asks for that run by name. Each run is weighed once, or a passing fault could drive a long pull out of the right one.
+**Fix.** A run's first answer during the pull is weighed by the same rule. If it wins, the join begins again and asks for that run by name. If that run then refuses it, it chooses afresh. At first it did not, which an independent test, by a model, found. Each run is weighed once, or a passing fault could drive a long pull out of the right one.
 A neighbor that is still silent when the pull ends counts as dead. To wait for it lost, since every join beside a dead neighbor would take a second longer.
 
 **Cost.** One more pull when it happens, and nothing otherwise.

@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill.transfer.fetch.join import RunReplaced
 from swarmfill.transfer.fetch.roster import Roster
+from swarmfill.worker import effects
+from swarmfill.worker.life import Life
 from tests.worker.groups import commit_until_used
 from tests.worker.groups import group as group
 
@@ -36,3 +39,18 @@ def test_a_joiner_changes_to_a_longer_run_that_answers_during_its_pull(group, mo
     with enter(swarmfill.join, "new", 0.0, neighbors, on_progress=progressed) as joiner:
         assert commit_until_used(joiner, np.ones(4)).step > 1_000_000
     assert all((each == 2).all() for each in states["new"].values())
+
+
+def test_it_chooses_again_if_that_run_then_refuses_it():
+    def next_pull(effect):
+        while not isinstance(effect, effects.Pull):
+            effect = flow.send(0.0)
+        return effect.run
+
+    flow, replaced = Life().join(), RunReplaced("a neighbor trains in a larger run", True)
+    replaced.rival = b"rival", "b"
+    assert next_pull(next(flow)) is None
+    assert next_pull(flow.throw(replaced)) == b"rival"
+    assert next_pull(flow.throw(swarmfill.JoinRefused("no member can serve"))) is None
+    with pytest.raises(swarmfill.JoinRefused):
+        flow.throw(swarmfill.JoinRefused("no member can serve"))

@@ -36,7 +36,7 @@ class Joining:
         """Makes this worker a verified member, or a verified learner if it is a standby."""
         life = self._life
         trouble: Reload | None = None
-        changed, tries = False, 0
+        changed, tries, rival = False, 0, None
         life.enter(Phase.JOINING)
         while tries < MAX_JOIN_PULLS:
             try:
@@ -51,11 +51,12 @@ class Joining:
                     trouble = Reload(refusal.reason)
                     yield from self.back_off()
                     continue
-                if not isinstance(refusal, RunReplaced):
+                if not (rival or isinstance(refusal, RunReplaced)):  # A rival may have died.
                     raise JoinRefused(refusal.reason, changed) from None
                 trouble, life.run, life.step = Reload(refusal.reason), None, 0
-                if refusal.rival:  # Left to choose again, the pull would again begin without it.
-                    life.run, trouble.sources = refusal.rival[0], refusal.rival[1:]
+                rival = refusal.rival if isinstance(refusal, RunReplaced) else None
+                if rival:  # Left to choose again, the pull would again begin without it.
+                    life.run, trouble.sources = rival[0], rival[1:]
                 log.warning("Pulling the state again: %s.", trouble)
             except Reload as reload:
                 trouble = reload
