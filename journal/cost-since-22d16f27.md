@@ -24,6 +24,15 @@ A state that is not streaming's [pays for three hashes a step](bugs/large-states
 | training lost by the worst donor, s | 0.52, 0.42, 0.52 | 0.59, 0.48, 0.49 |
 | from `join`'s return until its work counts, s | 0.81, 0.78, 0.77 | 0.94, 0.70, 1.07 |
 
+The job of 0.85B ran again in the same way, once sums were added twice and seals kept their blocks' hashes.
+
+| | 22d16f27 | 97d57cec |
+| --- | --- | --- |
+| `join`, s | 1.72, 1.71, 1.69 | 1.71, 1.70, 1.67 |
+| a step with nobody joining, ms | 427, 421, 426 | 422, 422, 424 |
+| training lost by the worst donor, s | 0.03, -0.02, -0.01 | 0.00, 0.09, 0.02 |
+| from `join`'s return until its work counts, s | 1.29, 1.40, 1.45 | 1.41, 1.44, 1.49 |
+
 A 16-bit model and the join of 300 MB have yet to be timed.
 
 ## A join over narrow uplinks

@@ -36,3 +36,13 @@ The command was `swarmfill lab simulate --seed 1200500000 --runs 12000 --keep-go
 
 Once [every state was sealed](bugs/large-states-wrong-gradients-count.md), 16 of the 300 seeds from 2200001000 had an excuse. In 5 no right copy was alive, in 10 only one worker had computed the right state, and in 1 the second was not heard in time.
 With the waits for a root and for a second witness ten times as long, all 16 kept their excuses. The last is [a joiner's copy of the only proven member's flip](bugs/flip-passes-for-the-programs-change.md).
+
+## Seeds from 2500000000 on
+
+| code | first seed | seeds | failed |
+| --- | --- | --- | --- |
+| 784a3c2d | 2500000000 | 21,000 | 1 |
+| fb584e8a | 2600000000 | 22,000 | 2 |
+| 5722e5bd | 2700000000 | 7,000 | 1 |
+
+The four had three causes, and the last was fixed in 397050f0.

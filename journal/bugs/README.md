@@ -51,6 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [With a lab mate first in `neighbors`, a second lab could not join](near-neighbor-drops-the-label.md) | Fixed |
 | 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
 | 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
+| 1 | [`recover` dropped the steps that a hung heir had yet to apply](recover-drops-a-hung-heirs-steps.md) | Fixed |
 | 2 | [A bit that flipped in a sum, and stayed within the bound, was applied by every member](small-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A leader that rests waits for its children for good](resting-leader-waits-for-its-children.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
@@ -82,9 +83,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A long check saw growing threads or memory, and one stall](sidecars-may-grow.md) | Open |
+| 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
+| 3 | [A standby stayed in a recovered run that had ended, beside a second recovery](second-recovery-strands-a-standby.md) | Fixed |
 | 3 | [A standby was never promoted while an older one had no `wanted_size`](standby-waits-behind-another.md) | Fixed |
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
@@ -107,9 +110,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
+| 3 | [Survivors pulled, again and again, a step that they could not replay from](survivors-pull-a-useless-step.md) | Fixed |
 | 3 | [The founder's death in a run's first seconds stopped it, if most other founders were hidden](founder-is-the-only-voter-for-longer.md) | Fixed |
 | 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Fixed |
 | 3 | [The only open member could not come back if it was too far behind to replay](open-member-too-far-behind-cannot-return.md) | Fixed |
+| 3 | [Two busy trainers of three lost their votes after 5 s](busy-majority-loses-its-votes.md) | Fixed |
+| 3 | [Two live workers with one certificate and one address break each other's links](namesakes-at-one-address.md) | Open |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
@@ -132,13 +138,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
 | 4 | [A refused twin's second start ended the sound worker](restarted-twin-ends-the-incumbent.md) | Fixed |
+| 4 | [A request for a handover flooded a group that had no majority](pending-handover-floods-a-stopped-group.md) | Fixed |
 | 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
 | 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |
-| 4 | [In a region of several NATs, a hidden member can pass for open again](hidden-mark-lapses-among-several-nats.md) | Open |
+| 4 | [In a region of several NATs, a hidden member could pass for open again](hidden-mark-lapses-among-several-nats.md) | Fixed |
 | 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
 | 4 | [One of several joiners pulled twice, and was admitted a step late](joiner-waits-a-step-for-admission.md) | Fixed |
 | 4 | [One of three members that could not receive the updates pulled again and again](slow-third-member-pulls-in-a-loop.md) | Fixed |
@@ -185,11 +192,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
-| 2 | [A flip in a sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Open |
+| 2 | [A flip in a float32 sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Limit |
+| 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
 | 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
 | 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Fixed |
+| 2 | [A joiner accepted a copy that the log had already contradicted](right-copy-is-given-up-unchecked.md) | Fixed |
+| 2 | [A joiner ignored a stronger run that answered during its pull](joiner-ignores-a-late-run.md) | Fixed |
 | 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
@@ -204,24 +214,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
 | 2 | [A right copy is overwritten, because it is credited to a juror that contradicted it](copy-is-credited-to-a-juror-that-contradicted-it.md) | Fixed |
 | 2 | [A run could be founded from what a failed join had left](found-accepts-a-failed-joins-state.md) | Fixed |
+| 2 | [A run was left to a member whose copy differed from the logged roots](run-is-left-to-a-disputed-member.md) | Fixed |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
 | 2 | [A standby kept a half-loaded state when every member left during its repair](standby-outlasts-the-run-with-a-torn-state.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Fixed |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
 | 2 | [A standby that differed from the logged roots was recovered in silence](disputed-standby-becomes-the-run.md) | Fixed |
-| 2 | [A standby that sets one seeded value keeps all of its old ones](own-seed-keeps-all-old-buffers.md) | Open |
+| 2 | [A standby that set one seeded value kept all of its old ones](own-seed-keeps-all-old-buffers.md) | Fixed |
 | 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [A survivor that came late to a recovery was not compared with the chosen state](late-survivor-is-not-compared.md) | Fixed |
-| 2 | [A swap of a few frozen rows, or of weights on a GPU, can reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Open |
+| 2 | [A swap of a few frozen rows, or of weights on a GPU, could reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
-| 2 | [In one simulated run, a worker gives up a right copy](right-copy-is-given-up-unchecked.md) | Open |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
 | 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
-| 2 | [Partly loaded memory passes for whole if the program cuts it into other arrays](recut-memory-hides-a-partial-load.md) | Open |
+| 2 | [Partly loaded memory passed for whole if the program cut it into other arrays](recut-memory-hides-a-partial-load.md) | Fixed |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
 | 2 | [The only juror's flip inside `apply` beats newcomers and a lone standby](only-jurors-flip-wins.md) | Limit |
@@ -229,9 +239,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
+| 2 | [Under streaming, a swap of frozen weights that outlasts a sync passes for a change](frozen-swap-outlasts-a-sync.md) | Limit |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
+| 2 | [`recover` and `pull` took a standby's suspect copy in silence, once the members had died](suspect-standby-passes-for-sound.md) | Fixed |
+| 3 | [A `Replica` with a flipped bit slows a pull, or ends a join, while it evaluates](busy-flipped-donor-gives-no-root.md) | Open |
 | 3 | [A flip inside `apply` stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Limit |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
 | 3 | [A flipped bit in an evicted member ended a healthy run with a tie](evicted-members-flip-ties-the-audit.md) | Fixed |
@@ -239,8 +252,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
 | 3 | [A hung joiner kept the donors' room from every other](hung-joiner-keeps-everybody-out.md) | Fixed |
 | 3 | [A join crashed for lack of room when no part was left to order](stale-lack-of-room-crashes-a-join.md) | Fixed |
-| 3 | [A join is refused while the only proven member is damaged and its trainer is busy](busy-damaged-donor-refuses-joins.md) | Open |
 | 3 | [A join that began in a shortage of descriptors failed, and blamed the credentials](join-fails-in-a-shortage-of-descriptors.md) | Fixed |
+| 3 | [A join was refused while the member that had to vouch for it was only busy](busy-damaged-donor-refuses-joins.md) | Fixed |
 | 3 | [A joiner and an audit waited for each other](joiner-and-audit-wait-for-each-other.md) | Fixed |
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
@@ -248,13 +261,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner whose links could not keep up was sometimes refused only after 90 s or more](slow-links-are-refused-late.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
-| 3 | [A pair stops when different parts of a state over 1 MiB flip in each](pair-with-two-flips-stops.md) | Open |
+| 3 | [A pair stopped when a bit flipped in each worker within one step](pair-with-two-flips-stops.md) | Fixed |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair close to `ulimit -v` can abort its worker](repair-near-the-address-limit-aborts.md) | Fixed |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
 | 3 | [A resumed checkpoint stopped training for its whole length, with memory to spare](resumed-pull-stops-training.md) | Fixed |
 | 3 | [A root vouches for a joiner after its witness was outvoted](withdrawn-root-vouches-for-a-joiner.md) | Fixed |
+| 3 | [A shortage of descriptors that began as a join started ended it](shortage-within-a-start-ends-the-join.md) | Fixed |
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A standby that hung through the audit that it had asked for could never be promoted, and did not say so](hung-disputer-is-never-heard.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
@@ -275,12 +289,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
 | 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
 | 3 | [`found` took a state that a failed `transfer.pull` had half overwritten](found-takes-a-half-pulled-state.md) | Fixed |
-| 3 | [`ndarray.resize` raises on an array of the state](array-cannot-be-resized-in-place.md) | Open |
+| 3 | [`ndarray.resize` raised on an array of a small state](array-cannot-be-resized-in-place.md) | Fixed |
+| 3 | [`ndarray.resize` raises on an array of a state of over 32 MiB](large-states-array-cannot-be-resized.md) | Limit |
 | 3 | [`touches` read a transposed common array before it was loaded](touches-reads-an-unloaded-table.md) | Fixed |
 | 4 | [A changing layout multiplied a donor's budget](new-layout-multiplies-the-budget.md) | Fixed |
 | 4 | [A damaged worker was not repaired while every other copy was behind NAT](damaged-worker-cannot-dial-a-copy.md) | Fixed |
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
-| 4 | [A joiner does not take on an array's read-only flag](joiner-lacks-a-read-only-flag.md) | Open |
+| 4 | [A joiner does not take on an array's read-only flag](joiner-lacks-a-read-only-flag.md) | Limit |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A joiner waits for parts that later joiners are to fetch](joiner-waits-for-later-joiners.md) | Open |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
@@ -387,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A holder's first save could keep it from applying any update](holders-first-save-blocks-its-updates.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
+| 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
 | 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Limit |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
@@ -394,6 +410,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A notice left no rescue file while a handover's volume hung](notice-in-a-hanging-handover-save.md) | Fixed |
+| 2 | [A notice left no rescue file while the main thread hung in a system call](notice-in-a-call-that-no-signal-ends.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A pending handover replaced the state that the operator had gone back to](going-back-is-undone-by-a-handover.md) | Fixed |
@@ -406,11 +423,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
 | 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Limit |
 | 2 | [A second restore kept a restarted run from its file](second-restore-loses-the-file.md) | Fixed |
+| 2 | [A standby could still replace a member's seeded state](standby-replaces-seeded-state-again.md) | Fixed |
 | 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
 | 2 | [A stray that never had the name ends a lone run's checkpoints](stray-that-never-had-the-file-wins.md) | Fixed |
 | 2 | [A worker that died before it wrote its note could not vote](restarted-worker-has-no-vote.md) | Fixed |
+| 2 | [A worker with no `handover_folder` said that it had saved its copy](unsaved-holder-says-it-has-saved.md) | Fixed |
 | 2 | [A writer deleted moved data whose manifests had yet to arrive](slow-move-of-a-bucket-loses-its-data.md) | Fixed |
 | 2 | [A writer that woke at its rename made an earlier step current](woken-writer-takes-the-name.md) | Fixed |
 | 2 | [After a move, six saves thinned out nearly all of the history](moved-bucket-loses-its-history.md) | Fixed |
@@ -435,6 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [No checkpoint could be written on a file system without `flock`](no-locks-no-checkpoint.md) | Fixed |
 | 2 | [No rescue file was written while another thread applied an update](no-rescue-file-during-an-apply.md) | Fixed |
 | 2 | [Of two runs that train, `pull` can save the one that was given up](two-live-runs-look-alike.md) | Fixed |
+| 2 | [On a full disk, a second save of one step dropped its new seeded state](full-disk-skips-new-seeded-state.md) | Fixed |
 | 2 | [On a machine that has never trained, the shipped job takes a bare mount point that is not in fstab for a new volume](new-machine-beside-bare-mount-point.md) | Fixed |
 | 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
 | 2 | [One deletion in vain kept a later last save from making room](deletion-in-vain-binds-a-last-save.md) | Fixed |
@@ -446,15 +466,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Stopping the last worker deleted its rescue file](stopping-the-last-worker-deletes-its-rescue-file.md) | Fixed |
 | 2 | [The Kubernetes recipe gave every pod all the keys, and names in a public domain](pods-share-all-keys.md) | Fixed |
 | 2 | [The URL that `save` had returned was deleted by another save of that step](saved-url-is-already-deleted.md) | Fixed |
+| 2 | [The file that a holder's save had returned was deleted by a save of the same step](returned-name-goes-at-the-same-step.md) | Fixed |
 | 2 | [The next pull destroyed a whole draft that could not be renamed](next-pull-destroys-a-whole-draft.md) | Fixed |
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
 | 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
+| 2 | [The trials of a sweep deleted each other's rescue files](sweep-deletes-rescue-files.md) | Fixed |
 | 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Limit |
+| 2 | [Two writers on a full disk ended all saving for good](two-writers-end-all-saving.md) | Fixed |
 | 2 | [Where a folder cannot be synced, a handover ended the run and nobody saved](handover-needs-a-folder-sync.md) | Fixed |
 | 2 | [With large or tiny updates, a holder with no room never gave a stalled save up](holder-misjudges-its-backlog.md) | Fixed |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Limit |
 | 2 | [With room for two files, the next pull still wrote into a whole draft](whole-draft-goes-with-room-for-two.md) | Fixed |
+| 2 | [With room for two, one killed pull ended all saving](killed-pulls-link-ends-all-saving.md) | Fixed |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
 | 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
 | 2 | [Without a `handover_folder`, a crash just after going back brought the later checkpoint back](crash-just-after-going-back.md) | Fixed |
@@ -465,17 +489,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
 | 2 | [`revoke oslo` reported success, and shut nobody out](bare-name-revokes-nobody.md) | Fixed |
 | 2 | [`revoke` did not know of a cut-off standby whose address it was not given](revoke-misses-a-silent-standby.md) | Fixed |
+| 2 | [`revoke` passed over the old process of a worker that had been moved](revoke-misses-a-moved-workers-old-self.md) | Fixed |
 | 2 | [`revoke` succeeded although a member was dropped before it had confirmed](revoke-passes-over-a-dropped-member.md) | Fixed |
+| 2 | [`revoke` took a firewall's refusal for a member's death](revoke-takes-a-firewall-for-death.md) | Fixed |
 | 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
 | 2 | [`scancel --full --signal=TERM` killed the workers unsaved](slurm-full-term-kills-workers-unsaved.md) | Fixed |
 | 2 | [`should_found` was true beside a live run whose certificates had expired](founder-ignores-an-expired-run.md) | Fixed |
+| 2 | [`sys.exit` or Ctrl-C during `apply` left no rescue file](exit-in-apply-leaves-no-file.md) | Fixed |
+| 2 | [`sys.exit` with an error leaves no rescue file if the worker is never closed](unclosed-exit-is-not-seen.md) | Limit |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
 | 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
-| 3 | [A fine-tune with the main job's settings gave that job up](fine-tune-gives-up-the-main-job.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
@@ -497,6 +524,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A waiting machine ignored its renewed certificate](waiter-ignores-its-renewal.md) | Fixed |
 | 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
 | 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
+| 3 | [A worker that was slow to leave ended its successor](leaving-worker-ends-its-successor.md) | Fixed |
+| 3 | [After a fine-tune with a closed job's settings, that job must be restored by hand](fine-tune-gives-up-the-main-job.md) | Limit |
 | 3 | [After an undo and a second upgrade, a restart waited for a checkpoint that never existed](second-upgrade-finds-a-stale-mark.md) | Fixed |
 | 3 | [After an undo, the next handover never started its run](handover-after-an-undo-never-starts.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
@@ -516,6 +545,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 3 | [`status` says that training goes on when voters return that have been restarted](status-waits-for-restarted-voters.md) | Fixed |
 | 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
+| 4 | [A bucket that was moved during an upload did not restore](bucket-moved-during-an-upload.md) | Fixed |
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
 | 4 | [A handover's check of room misses different `handover_folder`s on one volume](unlike-folders-share-a-volume.md) | Open |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
@@ -523,6 +553,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A lone worker that ended with an error could leave two rescue files](failed-worker-leaves-two-rescue-files.md) | Fixed |
 | 4 | [A metrics port that was busy at the start was never served](busy-metrics-port-is-never-served.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
+| 4 | [A pull that spanned a recovery or a handover saved nothing](pull-across-a-recovery-fails.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
@@ -532,12 +563,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
 | 4 | [The key of a lab's worker could be installed under a second name](labs-key-gets-a-bare-name.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
+| 4 | [With long steps, a twin ended the sound member](twin-ends-the-incumbent-in-a-long-step.md) | Fixed |
 | 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
 | 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
 | 4 | [`handover` refused if a member had died since its question](death-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`handover` refused if a member's machine had died since its question](silence-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
+| 4 | [`revoke` always failed if its list had a hidden member or a waiting machine](revoke-fails-for-a-listed-address.md) | Fixed |
 | 4 | [`revoke` failed although all had confirmed, if a member's advertised address was out of reach](revoke-fails-through-a-tunnel.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
 
@@ -610,7 +643,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
-| 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Open |
+| 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Limit |
 | 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
 | 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Limit |
 | 2 | [A new function in a `MultiplicativeLR` went on from the old one's rate](new-function-is-not-replayed.md) | Fixed |
@@ -625,6 +658,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A reference whose pull had a warm-up moved with the model](late-reference-moves-with-the-model.md) | Fixed |
 | 2 | [A reset left an inner optimizer's attributes as they were](reset-optimizer-keeps-its-attributes.md) | Fixed |
 | 2 | [A reset of the inner optimizer kept a rate that the optimizer had adapted](reset-keeps-an-adapted-rate.md) | Fixed |
+| 2 | [A reset zeroed the state of a third party's optimizer that had stepped before](reset-zeroes-a-used-optimizer.md) | Fixed |
 | 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Fixed |
 | 2 | [A restore did not compare an `extra` object that had other keys than it saved](restore-skips-object-with-other-keys.md) | Fixed |
 | 2 | [A restore guessed which new settings reach an added parameter group](restore-guesses-for-added-groups.md) | Fixed |
@@ -647,6 +681,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
+| 2 | [A third party's optimizer that has stepped before, and copies the weights, is zeroed by a reset](used-optimizer-with-copies-is-zeroed.md) | Limit |
 | 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Limit |
 | 2 | [A wild worker counted in full while the others were on their first step](slow-first-steps-let-a-wild-worker-in.md) | Fixed |
 | 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Fixed |
@@ -682,7 +717,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Each sync moved the reference of a wrapper whose rate the trial did not reach](reference-moves-if-the-trial-misses-the-rate.md) | Fixed |
 | 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
-| 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Open |
+| 2 | [Failures that had outlasted one wait hid later outages for good](mended-data-hides-later-outages.md) | Fixed |
+| 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Limit |
 | 2 | [In a run's first steps, a small outage that gives `None` passes for a filter](nones-pass-for-a-filter.md) | Limit |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
@@ -702,7 +738,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
 | 2 | [Samples count twice if a program edits its weights between two adapters, beside an unused parameter](edited-stage-counts-twice.md) | Fixed |
-| 2 | [Several fixes leave a wrong count, or a rare case unguarded](smaller-wrong-results.md) | Open |
 | 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Fixed |
 | 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Fixed |
 | 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
@@ -712,6 +747,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
+| 2 | [The rounding error of a worker's last offers is lost when it goes](last-offers-rounding-error-is-lost.md) | Limit |
 | 2 | [The sampler took a quarter of a second of each sync among 160 workers](sampler-slows-large-groups.md) | Fixed |
 | 2 | [The trials of an inner optimizer call the program's functions](trial-calls-the-programs-functions.md) | Fixed |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Fixed |
@@ -725,6 +761,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
 | 2 | [Under plain `DiLoCo` with a 16-bit model, an idle majority held back the only trainer](idle-majority-silences-plain-diloco.md) | Fixed |
 | 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
+| 2 | [Under the DiLoCos, `worker.step` ran on while nobody had a batch](steps-run-on-without-data.md) | Fixed |
 | 2 | [When most streaming workers had no gradients, the others were held back](idle-majority-silences-the-trainers.md) | Fixed |
 | 2 | [Wild offers were not held back under plain `DiLoCo`, in a pair, or at first](first-wild-offers-pass.md) | Fixed |
 | 2 | [With fewer buffer values than parts, one wild worker froze them all](wild-buffer-freezes-a-few-buffers.md) | Fixed |
@@ -762,7 +799,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound hand-written optimizer can be refused in mid-run as undoing the syncs](sound-sgd-is-refused.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
-| 3 | [A sound worker that replaces all trainers of a converged run can be held back for good](fresh-replacement-is-held-for-good.md) | Open |
+| 3 | [A sound worker that replaced all trainers of a converged run was held back for good](fresh-replacement-is-held-for-good.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
@@ -770,7 +807,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
 | 3 | [An optimizer that checks the values it loads could never join](validating-load-fails-every-join.md) | Fixed |
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
-| 3 | [An optimizer's step that finds no memory ends its worker](optimizer-without-memory-ends-the-worker.md) | Open |
+| 3 | [An optimizer's step that found no memory ended its worker](optimizer-without-memory-ends-the-worker.md) | Fixed |
 | 3 | [Bad batches that come last in the data take up to 160 tries each](last-bad-batches-take-long.md) | Limit |
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
@@ -778,7 +815,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Fixed |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Fixed |
-| 3 | [Sharing a tensor again under another strategy can crash a read](sharing-again-crashes-a-read.md) | Open |
+| 3 | [Sharing a tensor again under another strategy could crash a read](sharing-again-crashes-a-read.md) | Fixed |
+| 3 | [Some shortages of memory within a step still end their worker](some-shortages-in-a-step-end-the-worker.md) | Limit |
 | 3 | [The code has never run on a GPU, and several platforms are untried](never-run-on-a-gpu.md) | Open |
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
@@ -790,24 +828,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A restore into a portable optimizer dropped settings in silence](portable-restore-drops-settings.md) | Fixed |
 | 4 | [A sound streaming worker was named as held back](sound-worker-is-named-as-held-back.md) | Fixed |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
-| 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Open |
+| 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Limit |
 | 4 | [A weight that a mask holds still gets its neighbors' rounding noise](masked-weights-get-noise.md) | Open |
-| 4 | [A write through `.data` that every worker makes may never raise](data-write-on-every-worker-is-not-refused.md) | Open |
+| 4 | [A write through `.data` that every worker makes may never raise](data-write-on-every-worker-is-not-refused.md) | Limit |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
-| 4 | [After a restore with a new batch size, streaming's last round comes in short batches](last-round-keeps-its-batch-size.md) | Limit |
+| 4 | [After a restore with a new batch size, streaming's last round leaves short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
-| 4 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Open |
+| 4 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Limit |
 | 4 | [The joiner of a long table of rates copied it every few hundred steps that it played](table-joiner-copies-it-for-every-mark.md) | Fixed |
 | 4 | [Under DiLoCo, `skipped` can count samples that were trained on](skipped-counts-trained-samples.md) | Fixed |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
-| 4 | [Under the DiLoCos, a DDP wrapper that is made after `found` or `join` is not refused](late-ddp-wrapper-is-not-seen.md) | Open |
+| 4 | [Under the DiLoCos, a DDP wrapper that was made after `found` or `join` was not refused](late-ddp-wrapper-is-not-seen.md) | Fixed |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
 | 4 | [With an unknown optimizer that shares a statistic, each joiner pulls up to three times](each-joiner-tries-parts-again.md) | Open |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
@@ -859,6 +897,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
+| 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Limit |
+| 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Limit |
 | 2 | [A donor's save makes a joiner run Accelerate's stateless hooks](a-save-makes-stateless-hooks-load.md) | Fixed |
 | 2 | [A file of a killed save counted as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Fixed |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
@@ -867,7 +907,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A finished `Trainer` run that is started again deletes the files that were added to its last checkpoint](restart-deletes-files-in-the-last-checkpoint.md) | Fixed |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
-| 2 | [A hook that clears a mount point deletes the spare copy too](hook-clears-a-mount-point.md) | Open |
+| 2 | [A hook that cleared a mount point deleted the spare copy too](hook-clears-a-mount-point.md) | Fixed |
 | 2 | [A hook that deletes by a recursive pattern also deletes in the hidden copy](hook-deletes-inside-the-hidden-copy.md) | Fixed |
 | 2 | [A hook that deletes its own folder deletes the copy, and a kill then leaves no checkpoint](hook-deletes-the-hidden-copy.md) | Fixed |
 | 2 | [A hook that unlinked its folder's files hid the whole copy](hook-unlinks-the-mark.md) | Fixed |
@@ -883,6 +923,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained against another reference model under TRL's `sync_ref_model`](synced-reference-is-not-shared.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
+| 2 | [A joiner's loading hook read a wrong step from its folder's name](joiners-hook-reads-an-old-step.md) | Fixed |
 | 2 | [A key that was not text kept a whole state from joiners](enum-key-hides-a-state.md) | Fixed |
 | 2 | [A kill during a save destroyed a folder that a hook had only renamed](killed-writer-loses-renamed-folder.md) | Fixed |
 | 2 | [A kill in a subclass's own part of `_save_checkpoint` leaves a part or a mix that is resumed from](subclass-saves-outside-the-mark.md) | Fixed |
@@ -923,7 +964,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
-| 2 | [After a resume, a constant offset in `scheduler.step(count)` is ignored](schedulers-offset-is-not-seen-after-a-resume.md) | Open |
+| 2 | [After a resume, a constant offset in `scheduler.step(count)` was ignored](schedulers-offset-is-not-seen-after-a-resume.md) | Fixed |
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
@@ -959,6 +1000,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
 | 2 | [`Trainer` counted only its own worker's tokens](tokens-seen-are-one-workers.md) | Fixed |
 | 2 | [`Trainer` ignored a callback's `should_epoch_stop`](trainer-ignores-epoch-stop.md) | Fixed |
+| 2 | [`Trainer`'s `total_flos` was one worker's](total-flos-is-one-workers.md) | Fixed |
 | 2 | [`Trainer`'s checkpoint takes over files of the one that it replaces, and a resume loads them](checkpoint-inherits-an-earlier-runs-files.md) | Fixed |
 | 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
 | 2 | [`export --force` of a LoRA run kept an older model's `config.json`](export-leaves-an-older-models-config.md) | Fixed |
@@ -978,6 +1020,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
 | 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
+| 3 | [A resumed loop that rounded its count once for all epochs was refused](floored-count-is-refused.md) | Fixed |
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
@@ -990,13 +1033,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Hooks of `save_state` that need a real checkpoint got the joiner refused](save-hooks-refuse-the-joiner.md) | Fixed |
 | 3 | [In a checkpoint, a subclass's `save_model` returns `None`](save-model-returns-nothing-in-a-checkpoint.md) | Fixed |
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
+| 3 | [Loading code that read its folder's name could not resume from a spare copy](spare-copy-has-another-name.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
 | 3 | [The hidden copy lacked the program's other files, and could not be made on a bind mount](hidden-copy-lacks-files.md) | Fixed |
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
 | 3 | [Three Accelerate loops that 028297a trained rightly were refused](sound-accelerate-loops-are-refused.md) | Fixed |
 | 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Fixed |
-| 3 | [With shared callback state, one hung trainer stops the group for ten minutes](hung-trainer-stops-shared-callbacks.md) | Open |
+| 3 | [With shared callback state, a hang in the program's own hooks stops the group for ten minutes](hung-hook-stops-shared-callbacks.md) | Limit |
+| 3 | [With shared callback state, a trainer that hung in a step stopped the group for ten minutes](hung-trainer-stops-shared-callbacks.md) | Fixed |
 | 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
 | 3 | [`auto_find_batch_size` ended in a bare error](trainer-finds-batch-size.md) | Fixed |
 | 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
@@ -1006,7 +1051,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
 | 4 | [A callback cannot always call off a checkpoint that is made up](made-up-checkpoint-cannot-be-called-off.md) | Limit |
 | 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Open |
-| 4 | [A saving hook that needs an unusual folder name gets a joiner refused until its donor has saved](odd-folder-name-refuses-the-joiner.md) | Open |
+| 4 | [A saving hook that needs an unusual folder name gets a joiner refused until its donor has saved](odd-folder-name-refuses-the-joiner.md) | Limit |
 | 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Fixed |
 | 4 | [A writer that is taken for dead just after it has made its claim raises `FileNotFoundError`](writer-taken-for-dead-as-it-claims-raises.md) | Fixed |
 | 4 | [An average over epochs is validated one update later than under Lightning alone](validation-sees-the-epochs-own-update.md) | Open |
@@ -1024,7 +1069,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A join's report left out the wait for the first batches](sampler-join-waits-unreported.md) | Fixed |
 | 2 | [A joiner asked only dead jurors for a second opinion](second-opinion-goes-to-the-dead.md) | Fixed |
 | 2 | [A misspelt key left out a scenario's faults, and the lab reported success](misspelt-scenario-passes.md) | Fixed |
+| 2 | [A standby's metric `lagging` left out members whose trainers hung](standbys-metric-misses-a-hung-trainer.md) | Fixed |
 | 2 | [Tests had been loosened or moved until they passed](tests-were-loosened.md) | Fixed |
+| 2 | [`doctor` gave wrong figures on a host that runs members](doctor-misjudges-local-members.md) | Fixed |
 | 2 | [`doctor` predicted 7.8 s for a join of 41 s](doctor-ignores-the-updates-streams.md) | Fixed |
 | 2 | [`doctor` predicted a quick join that the budgets forbade](doctor-passes-impossible-join.md) | Fixed |
 | 2 | [`doctor` said that a join of 0.4 s would never catch up](doctor-refuses-easy-join.md) | Fixed |
@@ -1053,12 +1100,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
 | 4 | [A joiner with many cores pulls more bytes twice](many-cores-waste-more-of-a-pull.md) | Open |
-| 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
+| 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Limit |
 | 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
 | 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
+| 4 | [A tree of very many arrays more than doubled the time of each step](many-arrays-slow-every-step.md) | Fixed |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
-| 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
+| 4 | [An `apply` that began to replace its arrays after some steps doubled the memory](late-replacement-doubles-memory.md) | Fixed |
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
@@ -1076,4 +1124,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [Transposed arrays hash slowly, and transposed tensors are copied whole](transposed-states-cost-more.md) | Open |
 | 4 | [Two socket options did harm on older kernels](socket-options-harm-older-kernels.md) | Fixed |
 | 4 | [Under `torchrun`, the manual's sync of a 7B model could not keep pace](sync-under-torchrun-is-too-slow.md) | Fixed |
+| 4 | [`doctor` waited 30 s for a donor that had died, and could blame the MTU](doctor-blames-the-path-for-a-dead-donor.md) | Fixed |
 | 4 | [`status --watch` froze for 3 s for each hidden member](watch-waits-for-hidden-members.md) | Fixed |

@@ -1,11 +1,13 @@
 """An Accelerate loop may give `scheduler.step` a count of steps, and nothing else."""
 
 import itertools
+from unittest.mock import Mock
 
 import pytest
 import torch
 
 from swarmfill import ConfigError
+from swarmfill.torch.integrations import accelerate
 from tests.torch.integrations.pairs import together as together
 from tests.torch.integrations.programs import Loop
 from tests.torch.integrations.programs import group as group
@@ -95,3 +97,11 @@ def test_a_pair_may_work_out_its_count_from_the_loaders_length(together):
         return loop.group.step
 
     assert together(work) == [8, 8]
+
+
+def test_a_resumed_count_may_be_rounded_once_for_all_epochs():
+    replica = Mock(sampler=Mock(epoch=2), epoch_step=0, progress=2.0)
+    progress = accelerate._Progress(Mock(replica=replica, size=1, step=10))
+    progress.counts.default_factory, schedule = Mock, Mock()
+    progress.begin_counts([schedule], 9 / 2)
+    assert 2 * 9 // 2 in progress.counts[id(schedule)].found.call_args.args[2]
