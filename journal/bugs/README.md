@@ -192,7 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
-| 2 | [A flip in a float32 sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Limit |
+| 2 | [A flip in a float32 sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Open |
 | 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
 | 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |

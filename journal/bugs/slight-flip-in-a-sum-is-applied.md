@@ -1,6 +1,6 @@
 # A flip in a float32 sum that passes for rounding is applied by every worker
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Open.
 
 **Found by** a model's reading of [the sums' checksums](small-flip-in-a-sum-is-applied.md), whose entry gives the sizes.
 
@@ -18,5 +18,7 @@ Subject: States. Rank 2. Limit.
 It was not kept, because of the memory. An owner keeps a term for each member that feeds it. Where one member owns every stripe, as when the others are behind a NAT, that is a whole gradient for each of them. By arithmetic, 15 such members with 4 GB each would need 60 GB there, and that job runs today.
 
 A flip in the program's own memory, before it calls `commit`, has the same effect. It cannot be told from a gradient of other data.
+
+**Left to try.** Keep the terms and add twice wherever they fit in memory, or add each arriving term to two totals.
 
 **Test.** A case of `tests/group/test_flipped_sums.py::test_a_sum_that_its_gradients_cannot_have_given_is_left_out`.
