@@ -99,3 +99,18 @@ def test_training_goes_on_however_the_old_workers_give_way_to_new_ones(run, seed
             workers[old.upper()] = 0.5, draw.uniform(50, 150)
         run.rounds(draw.randint(1, 3), workers, absent=old)
     assert run.rounds(6, workers)[0] == workers.keys()
+
+
+@pytest.mark.parametrize("was_held", [False, True])
+@pytest.mark.parametrize(("names", "rounds_alone"), [("x", 0), ("xy", 0), ("x", 10)])
+def test_wild_workers_that_come_after_all_others_have_gone_are_held(
+    run, was_held, names, rounds_alone
+):
+    sound, wild = dict.fromkeys("abcde", (0.5, 1.0)), dict.fromkeys(names, (500, 1000))
+    run.rounds(1, sound | wild if was_held else sound)
+    run.rounds(1, sound)
+    if rounds_alone:
+        run.rounds(rounds_alone, {"f": (0.5, 1.0)})
+    run.memory = run.memory.among(())
+    assert not run.rounds(10, wild)[1]
+    assert run.rounds(10, {"z": (0.5, 100)})[0] == {"z"}

@@ -137,6 +137,8 @@ class Memory(NamedTuple):
     """The largest median of each of the last two rounds. With sparse data, all offers of a round
     may hold nothing but rounding errors."""
     peak: Peak = Peak()
+    crowd: int = 0
+    """How many trainers the run has had lately. Their sizes vote on those that come after them."""
 
     @classmethod
     def of(cls, parts: int, stored: Mapping[str, Any] | None = None) -> Memory:
@@ -147,7 +149,8 @@ class Memory(NamedTuple):
         earlier = tuple(Offered(*each) for each in stored.get("earlier", ()))
         size, steps, *rates = stored.get("peak", Offered())
         peak = Peak(Offered(size, steps), *rates)
-        return cls(tuple(Offered(*each) for each in stored["medians"]), standings, earlier, peak)
+        medians = tuple(Offered(*each) for each in stored["medians"])
+        return cls(medians, standings, earlier, peak, stored.get("crowd", 0))
 
     def plain(self) -> dict[str, Any]:
         median, *rates = self.peak
@@ -156,6 +159,7 @@ class Memory(NamedTuple):
             "standings": [[name, *each] for name, each in self.standings.items()],
             "earlier": [list(each) for each in self.earlier],
             **({"peak": [*median, *rates]} if median.size else {}),
+            **({"crowd": self.crowd} if self.crowd else {}),
         }
 
     def among(self, members: Collection[str]) -> Memory:
@@ -179,6 +183,10 @@ class Memory(NamedTuple):
             for each in (self.medians, self.earlier, [self.peak.median])
         )
         return self._replace(medians=medians, earlier=earlier, peak=self.peak._replace(median=peak))
+
+    def refounded(self) -> Memory:
+        """A founder may have any program, and fewer workers than the last run had."""
+        return self._replace(crowd=0)
 
     def renewed(self) -> Memory:
         """As if the last offers had come from new optimizers."""
@@ -279,10 +287,12 @@ def judge(
     if _lacks_voters(memory, voters):
         return Screening(memory, put_off=True)
     crowd = max([len(voters), *(s.crowd for s in memory.standings.values() if s.in_doubt)])
+    if all_in_doubt := all(memory.standings.get(name, Standing()).in_doubt for name in voters):
+        crowd = max(crowd, memory.crowd)
     for_others, for_doubted = _yardsticks(memory, part, voters, crowd)
     parts, standings = len(memory.medians), dict(memory.standings)
     for_renewed = for_doubted
-    if all(standings.get(name, Standing()).in_doubt for name in voters):
+    if all_in_doubt:
         # Each has just joined or been reset, and no old optimizer is left to train in its place.
         _, for_renewed = _yardsticks(memory.renewed(), part, voters, crowd)
     has_trusted = any(map(memory.trusts, standings))
@@ -356,12 +366,14 @@ def judge(
         changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
         return Screening(after, True, held, (), named, tuple(cleared), clipped, False, deferred)
-    medians, peak = list(memory.medians), memory.peak
+    medians, peak, trainers = list(memory.medians), memory.peak, memory.crowd
     if sound:
         medians[part] = statistics.median_low(sound.values())
         peak = peak.after(medians[part], [claims[name].rate for name in sound])
+        if trainers or len(voters) > 1:  # Those that have left count half as much after a round.
+            trainers = max(len(voters), trainers // 2 if part == parts - 1 else trainers, 2)
     earlier = (*memory.earlier[-1:], max(medians)) if part == parts - 1 else memory.earlier
-    after = Memory(tuple(medians), standings, earlier, peak)
+    after = Memory(tuple(medians), standings, earlier, peak, trainers)
     void = bool(clipped) and all(name in clipped for name in offers)
     return Screening(after, False, held, vouched, named, tuple(cleared), clipped, void)
 

@@ -51,3 +51,24 @@ def test_only_a_sound_replacement_trains_on(configs, caplog, scheme, dealt, case
 
     counted = together(configs, replicas, loop)[1]
     assert counted >= 5 if case == "sound" else not counted
+
+
+@each_scheme
+def test_one_worker_may_found_a_pairs_run_again_at_a_far_higher_rate(configs, scheme):
+    models = [torch.nn.Linear(256, 1, bias=False) for _ in "ab"]
+    optimizers = [torch.optim.SGD(model.parameters(), 1e-3) for model in models]
+    replicas, counts = list(map(MAKERS[scheme], models, optimizers)), [0, 0]
+
+    def step(index, worker):
+        models[index].weight.grad = torch.ones(1, 256)
+        commit = worker.commit()
+        return commit.used and worker.name in commit.contributors
+
+    def loop(index, worker):
+        while min(counts) < 8:
+            counts[index] += step(index, worker)
+
+    together(configs, replicas, loop)
+    optimizers[0].param_groups[0]["lr"] = 1.0
+    with replicas[0].found(configs[0]) as worker:
+        assert sum(step(0, worker) for _ in range(40)) >= 5

@@ -153,6 +153,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """
         self.state.require_values()  # Before a round's start writes to every parameter.
         self._take_model()
+        if self._memory.crowd:
+            self._memory = self._memory.refounded()
         if not self._tally.rounds:
             masters = [each.detach().view(-1) for each in self._vector.params]
             masks.require_none(masters, self._params, decayed=())

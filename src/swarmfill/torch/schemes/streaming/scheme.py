@@ -206,6 +206,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
+        self._synced.memory = self._synced.memory.refounded()
         self._tell_parts(self._schedule.parts)
         if not self._synced.syncs:
             parts = list(map(self._synced.weights, range(self._schedule.parts)))
