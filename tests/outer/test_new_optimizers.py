@@ -80,8 +80,18 @@ def test_a_faulty_replacement_stays_held(run, worker):
     assert run.rounds(10, {"x": (worker[0], 1e5), "y": (0.5, 100)}) == ({"y"}, {"y"})
 
 
-def test_nothing_is_excused_while_an_old_optimizer_trains(run):
-    assert run.rounds(10, {"a": (0.5, 1), "x": (0.5, 100)}) == ({"a"}, {"a"})
+@pytest.mark.parametrize("olds", ["a", "abcde"])
+def test_a_joiner_counts_beside_old_optimizers_and_is_excused_until_it_is_like_them(run, olds):
+    old = dict.fromkeys(olds, (0.5, 1.0))
+    run.rounds(1, old | {"x": (0.5, 100)})
+    for size in [100] * 8 + [1] * 4:
+        assert run.rounds(1, old | {"x": (0.5, size)})[0] == {*olds, "x"}
+    assert "x" not in run.sync(0, old | {"x": (0.5, 100)}, ())
+    assert run.rounds(4, old | {"x": (0.5, 100)})[0] == {*olds, "x"}
+
+
+def test_one_with_a_wrong_rate_does_not(run):
+    assert run.rounds(10, {"a": (0.5, 1), "x": (5, 100)}) == ({"a"}, {"a"})
 
 
 def test_the_allowance_falls_with_the_runs_rate(run):

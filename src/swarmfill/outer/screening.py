@@ -89,6 +89,8 @@ class Standing(NamedTuple):
     """Its last offer was large for its few steps. It keeps its work, and sends only sizes."""
     accompanied: bool = False
     """It has made an offer beside other trainers."""
+    young: bool = False
+    """Its optimizer is new, and its offers have yet to come down to the others'. See `Peak`."""
 
     @property
     def faulty(self) -> bool:
@@ -287,22 +289,20 @@ def judge(
     if _lacks_voters(memory, voters):
         return Screening(memory, put_off=True)
     crowd = max([len(voters), *(s.crowd for s in memory.standings.values() if s.in_doubt)])
-    if all_in_doubt := all(memory.standings.get(name, Standing()).in_doubt for name in voters):
+    if all(memory.standings.get(name, Standing()).in_doubt for name in voters):
         crowd = max(crowd, memory.crowd)
     for_others, for_doubted = _yardsticks(memory, part, voters, crowd)
     parts, standings = len(memory.medians), dict(memory.standings)
-    for_renewed = for_doubted
-    if all_in_doubt:
-        # Each has just joined or been reset, and no old optimizer is left to train in its place.
-        _, for_renewed = _yardsticks(memory.renewed(), part, voters, crowd)
+    of_new_optimizers = _medians(memory.renewed(), part, {"": Claim()})
     has_trusted = any(map(memory.trusts, standings))
     has_tested = any(each.tested and not each.faulty for each in standings.values())
     held, named, vouched, cleared, sound = {}, {}, set(), [], dict[str, Offered]()
     clipped, spoilers, deferred = set(), set[str](), set[str]()
     for name, (size, steps) in offers.items():
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
-        if_doubted = for_renewed if memory.peak.excuses(claim) else for_doubted
-        usual, strict, largest = if_doubted if before.in_doubt else for_others
+        ordinary = for_doubted if before.in_doubt else for_others
+        young = (before.in_doubt or before.young) and memory.peak.excuses(claim)
+        usual, strict, largest = _larger(ordinary, of_new_optimizers) if young else ordinary
         before = before._replace(crowd=crowd if before.in_doubt else len(voters), deferred=False)
         before = before._replace(accompanied=before.accompanied or len(voters) > 1)
         trusted = memory.trusts(name)
@@ -346,8 +346,9 @@ def judge(
         elif size and steps:
             streak = min(before.streak + 1, parts)
             proven = before.proven or streak == parts
+            young &= not before.proven or size > FACTOR / 2 * ordinary[0](steps, 0)
             standings[name] = Standing(
-                streak, False, proven, claim.life, accompanied=before.accompanied
+                streak, False, proven, claim.life, accompanied=before.accompanied, young=young
             )
             sound |= {name: offers[name]} if in_line else {}
         else:
@@ -363,7 +364,7 @@ def judge(
         left_out = {*held, *spoilers, *deferred}
         changed = {name: standings[name] for name in offers if name in left_out}
         cleared = [] if spoilers else cleared  # A spoiler's own vote may have cleared them.
-        changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
+        changed |= {n: memory.standings[n]._replace(held=False, young=True) for n in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
         return Screening(after, True, held, (), named, tuple(cleared), clipped, False, deferred)
     medians, peak, trainers = list(memory.medians), memory.peak, memory.crowd
@@ -449,6 +450,14 @@ def _medians(memory: Memory, part: int, voters: Mapping[str, Claim]) -> _Medians
         _usual(memory, voters),
         _in_proportion([claim.offer or memory.medians[part] for claim in claims]),
         _in_proportion([claim.largest if claim.largest.size else stand_in for claim in claims]),
+    )
+
+
+def _larger(first: _Medians, second: _Medians) -> _Medians:
+    return (
+        lambda steps, power: max(first[0](steps, power), second[0](steps, power)),
+        lambda steps: max(first[1](steps), second[1](steps)),
+        lambda steps: max(first[2](steps), second[2](steps)),
     )
 
 
