@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 FACTOR = 8
 """An offer may be so many times the median. The journal has what sound and wild ones reach."""
-_LIKE_RATE = 3
+LIKE_RATE = 3
 """A rate up to so many times the run's passes for the run's."""
 
 _Medians = tuple[Callable[[int, float], float], Callable[[int], float], Callable[[int], float]]
@@ -67,6 +67,8 @@ class Claim(NamedTuple):
     """The size of what it has sent, if that is less than its offer's."""
     rate: float = 0.0
     """Its learning rate, or 0 if its optimizer takes no larger steps when it is new."""
+    schedule: int = 0
+    """A digest of its schedulers and their first rates, or 0."""
 
 
 class Standing(NamedTuple):
@@ -113,15 +115,23 @@ class Peak(NamedTuple):
     """The largest that the run has had."""
     rate_then: float = 0.0
     rate_now: float = 0.0
+    schedule: int = 0
 
-    def after(self, median: Offered, rates: Sequence[float]) -> Peak:
+    def after(self, median: Offered, claims: Sequence[Claim]) -> Peak:
         """Takes in a sync's sound offers."""
-        if not (rate := statistics.median_low(rates)):
+        rate, schedule = statistics.median_low((each.rate, each.schedule) for each in claims)
+        if not rate:
             return self
-        return Peak(median, rate, rate) if median > self.median else self._replace(rate_now=rate)
+        peak = Peak(median, rate) if median > self.median else self
+        return peak._replace(rate_now=rate, schedule=schedule)
+
+    def following(self, claims: Collection[Claim]) -> Peak:
+        """If no sound offer tells the run's rate, a worker with the run's schedule does."""
+        rates = [each.rate for each in claims if 0 < each.schedule == self.schedule]
+        return self._replace(rate_now=max([self.rate_now, *rates]))
 
     def excuses(self, claim: Claim) -> bool:
-        return 0 < claim.rate <= _LIKE_RATE * self.rate_now
+        return 0 < claim.rate <= LIKE_RATE * self.rate_now
 
     @property
     def today(self) -> Offered:
@@ -291,6 +301,7 @@ def judge(
     crowd = max([len(voters), *(s.crowd for s in memory.standings.values() if s.in_doubt)])
     if all(memory.standings.get(name, Standing()).in_doubt for name in voters):
         crowd = max(crowd, memory.crowd)
+        memory = memory._replace(peak=memory.peak.following(claims.values()))
     for_others, for_doubted = _yardsticks(memory, part, voters, crowd)
     parts, standings = len(memory.medians), dict(memory.standings)
     of_new_optimizers = _medians(memory.renewed(), part, {"": Claim()})
@@ -370,7 +381,7 @@ def judge(
     medians, peak, trainers = list(memory.medians), memory.peak, memory.crowd
     if sound:
         medians[part] = statistics.median_low(sound.values())
-        peak = peak.after(medians[part], [claims[name].rate for name in sound])
+        peak = peak.after(medians[part], [claims[name] for name in sound])
         if trainers or len(voters) > 1:  # Those that have left count half as much after a round.
             trainers = max(len(voters), trainers // 2 if part == parts - 1 else trainers, 2)
     earlier = (*memory.earlier[-1:], max(medians)) if part == parts - 1 else memory.earlier
@@ -512,7 +523,7 @@ class History:
 
     def __init__(self, life: int = 0) -> None:
         self.life = life
-        self.rate = 0.0
+        self.rate, self.schedule = 0.0, 0
         """See `Claim`."""
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
@@ -526,7 +537,9 @@ class History:
             self._latest[part] = offer
         largest = max(self._latest.values(), default=Offered())
         vouched = max(FACTOR * mark, self._vouched.get(part, 0.0))
-        return Claim(offer, False, largest, vouched, life=self.life, rate=self.rate)
+        return Claim(
+            offer, False, largest, vouched, life=self.life, rate=self.rate, schedule=self.schedule
+        )
 
     def counted(self, part: int, size: float, vouched: bool) -> None:
         """Notes an offer that counted.

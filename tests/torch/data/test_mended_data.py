@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
+from swarmfill.data.outages import Usual
 from tests.torch.data.storage import Forgiving, Storage, skipped_in_the_end, train, without_nones
 
 
@@ -14,6 +15,17 @@ def test_nor_does_it_cost_another_in_a_long_run(monkeypatch, kind):
     waited_s = storage.waited_s
     train(sampler, storage, 1000, reader)
     assert storage.waited_s == waited_s and sampler.usual_reads.lasting_share
+
+
+def test_one_lucky_check_does_not_take_a_small_share_for_mended(monkeypatch):
+    storage, sampler = Storage(monkeypatch), Sampler(Storage.length, 4, shuffle=False)
+    storage.ruined, storage.read_s = range(100_000, 100_400), 20.0
+    sampler.usual_reads = Usual(2, 1000, 0.002)
+    reader = train(sampler, storage, 50)
+    assert sampler.usual_reads.lasting_share
+    storage.ruined = ()
+    train(sampler, storage, 50, reader)
+    assert not sampler.usual_reads.lasting_share
 
 
 @pytest.mark.parametrize("restarts", [False, True])

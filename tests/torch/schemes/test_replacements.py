@@ -5,6 +5,7 @@ import threading
 
 import pytest
 import torch
+from torch.optim.lr_scheduler import LambdaLR
 
 import swarmfill
 from tests.torch.schemes.dilocos import MAKERS, each_scheme
@@ -35,6 +36,9 @@ def test_only_a_sound_replacement_trains_on(configs, caplog, scheme, dealt, case
     ]
     converged = threading.Event()
 
+    def has_offered(count):
+        return count == 60 if case == "sound" else "held back w1" in caplog.text
+
     def loop(index, worker):
         alone = counted = 0
         for count, _ in enumerate(worker.batches(range(10**6)) if dealt else itertools.count()):
@@ -45,7 +49,7 @@ def test_only_a_sound_replacement_trains_on(configs, caplog, scheme, dealt, case
                 converged.set()
             alone += index and worker.size == 1
             counted += alone and commit.used and commit.contributors == ("w1",)
-            if alone == 40 or (not index and "held back w1" in caplog.text):
+            if alone == 40 or (not index and has_offered(count)):
                 break
         return counted
 
@@ -72,3 +76,31 @@ def test_one_worker_may_found_a_pairs_run_again_at_a_far_higher_rate(configs, sc
     optimizers[0].param_groups[0]["lr"] = 1.0
     with replicas[0].found(configs[0]) as worker:
         assert sum(step(0, worker) for _ in range(40)) >= 5
+
+
+@each_scheme
+@pytest.mark.parametrize("factor", [1, 100], ids=["the run's schedule", "a wrong factor"])
+def test_a_replacement_follows_a_schedule_that_jumps_once_it_is_alone(configs, scheme, factor):
+    models, jumped = [torch.nn.Linear(256, 1, bias=False) for _ in "abc"], threading.Event()
+    optimizers = [torch.optim.Adam(model.parameters(), 1e-3) for model in models]
+    replicas = [
+        MAKERS[scheme](model, each, LambdaLR(each, lambda _: factor if jumped.is_set() else 0.01))
+        for model, each in zip(models, optimizers, strict=True)
+    ]
+    counts = [0, 0]
+
+    def loop(index, worker):
+        alone = counted = 0
+        while alone < 40 if index == 2 else min(counts) < 8:
+            if index == 2 and worker.size == 1:
+                jumped.set()
+                alone += 1
+            models[index].weight.grad = torch.full((1, 256), float(index < 2 or alone > 4))
+            commit = worker.commit()
+            counts_now = commit.used and worker.name in commit.contributors
+            counted += alone > 20 and counts_now
+            if index < 2:
+                counts[index] += counts_now
+        return counted
+
+    assert bool(together(configs, replicas, loop)[2]) == (factor == 1)

@@ -61,6 +61,8 @@ class Seen:
     """A whole wait has not helped, and no fresh batch has loaded since."""
     rechecked_at: float = -math.inf
     """When it last looked whether the failures that outlasted a wait are still there."""
+    sound_probes: int = 0
+    """How many of those reads in a row have loaded."""
 
     def turn_to(self, dataset: Any, donors: Usual) -> None:
         if dataset is not self.dataset:
@@ -221,8 +223,11 @@ class Loader:
         if count and time.monotonic() - seen.rechecked_at > _RECHECK_S:
             draws = random.Random(batch.seed).sample(range(length), count)
             collates = self._probe_of(batch, 0).collates
-            if not any(self._fails(Probe(batch.like([index]), collates)) for index in draws):
+            fails = any(self._fails(Probe(batch.like([index]), collates)) for index in draws)
+            seen.sound_probes = 0 if fails else seen.sound_probes + count
+            if seen.sound_probes >= seen.reads.reads_to_disprove:
                 seen.reads.failures_ended()
+                seen.sound_probes = 0
             seen.rechecked_at = time.monotonic()
 
     def _probe_of(self, batch: Batch, index: int) -> Probe:

@@ -88,6 +88,7 @@ class Inner:
         self._stepping = self._stepped = False
         self._norm, self._had_gradient = 0.0, False
         self._rates: set[float] = set()
+        self._tag = 0
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
@@ -138,11 +139,14 @@ class Inner:
         """Of the last step, before any clipping."""
         return self._norm
 
-    def adaptive_rate(self) -> float:
-        """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum."""
+    def adaptive_rate(self) -> tuple[float, int]:
+        """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum.
+
+        With it comes the tag of their schedules.
+        """
         rates = [rate for rate in self._rates if 0 < rate < math.inf]
         adapts = rates and any(each.adapts for each in self._own)
-        return statistics.geometric_mean(rates) if adapts else 0.0
+        return statistics.geometric_mean(rates) if adapts else 0.0, self._tag
 
     def had_gradient(self) -> bool:
         """Whether the last step's was not all zeros."""
@@ -271,6 +275,7 @@ class Inner:
     def _step_optimizers(self) -> None:
         # After the step, reading a rate that is a tensor would wait for the device.
         self._rates = {rate for each in self._own for rate in each.rates}
+        self._tag = self._schedules.tag()
         self._stepping = self._stepped = True
         try:
             for each in self._own:

@@ -98,8 +98,8 @@ class SyncThread(ABC):
             self._changed.notify_all()
         self._thread.join()
 
-    def tell_rate(self, rate: float) -> None:
-        self._history.rate = rate
+    def tell_rate(self, rate: float, schedule: int) -> None:
+        self._history.rate, self._history.schedule = rate, schedule
 
     def require_running(self) -> None:
         """Raises whatever has ended the thread."""
