@@ -598,6 +598,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
 | 1 | [A sample that stalled its trainer and then killed it ended every worker](stalling-sample-ends-every-worker.md) | Fixed |
 | 1 | [A wild worker ruined the model as soon as it was left alone](held-worker-is-released-when-alone.md) | Fixed |
+| 1 | [A wild worker that came after all trainers had gone ruined the model](lone-wild-replacement-is-its-own-median.md) | Fixed |
 | 1 | [A worker that started during an outage gave up sound samples](newcomer-skips-data-in-an-outage.md) | Fixed |
 | 1 | [After a pause, two workers with a too low rate threw out the three sound ones](low-minority-throws-out-the-sound.md) | Fixed |
 | 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
