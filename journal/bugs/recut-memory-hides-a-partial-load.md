@@ -12,4 +12,4 @@ Subject: States. Rank 2. Fixed.
 
 **Cost.** Nothing unless a load has failed. A `bytearray` is then freed only at the next `found`, join or restore. An owner that cannot say when its memory is freed, such as a DLPack capsule, is kept until that memory is loaded again.
 
-**Tests.** `tests/state/test_mixed.py`, `tests/transfer/test_failed_pull.py::test_partly_loaded_memory_is_refused_however_it_is_cut`
+**Tests.** `tests/torch/state/test_mixed.py`, `tests/transfer/test_failed_pull.py::test_partly_loaded_memory_is_refused_however_it_is_cut`
