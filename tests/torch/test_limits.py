@@ -93,7 +93,7 @@ def test_a_worker_with_other_samples_under_the_same_indices_trains_on_them(confi
 WITHOUT_SYMBOLS = """
 import ctypes, torch
 real = ctypes.PyDLL
-ctypes.PyDLL = lambda path, *rest: real("libm.so.6" if path == torch._C.__file__ else path, *rest)
+ctypes.PyDLL = lambda path, **more: real("libm.so.6" if path == torch._C.__file__ else path, **more)
 import swarmfill.torch
 """
 
