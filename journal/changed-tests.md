@@ -106,3 +106,12 @@ Another model, which wrote none of these changes, read them. It ran none of them
 | `worker/test_audits` | The tests of scrub ranges and of hashing ahead went with that code. | It holds. Their successor requires every root to see each of the same flips. |
 | Both `test_self_check` | One story stops at step 30 for 31, and one patch is gone. | They are stricter, since the difference is now seen in its own step. |
 | `scrub_checker.py` | It is deleted. | It holds. It allowed a wrong state one turn of ranges, and the judge now fails an unchecked gradient at its first step. |
+
+## Two independent programs, after 488ae38e
+
+A model that had not written these copies read both.
+
+| program | change | verdict |
+| --- | --- | --- |
+| The judge of [the main job](the-main-job-under-faults.md) | It orders losses by their syncs, and no longer excuses a wild worker's first offers. | It holds. |
+| The finder of [lost samples](bugs/streaming-loses-used-samples.md) | It wants each count to be exactly 1, in place of a threshold on the last weights. | It holds. |

@@ -27,4 +27,7 @@ of the synced weights. A slow worker now makes the group's step shorter, in prop
 up to a round later. The header of a sync and the sampler's state have new fields, and older states open. The rounding error of a worker's
 last offers is [still lost when it goes](last-offers-rounding-error-is-lost.md).
 
+The finder's program still fails now and then, by rounding alone. It wants 0.15 of a weight that should be a third, after the errors of five syncs. A copy reads each sync's own change, in which
+rounding stayed under 0.35 of a sample. All 76,800 counts were exactly 1 in six runs, in two of which the old rule named 3 and 21 samples. One gradient that lacks one part fails the copy.
+
 Tests: `tests/data/test_carrying.py`, and `tests/torch/schemes/test_streaming_sampler.py`, which reads each sample back from the synced weights.
