@@ -14,6 +14,8 @@ Under plain DiLoCo, a round in which every holder of a lease ran out of batches 
 
 A commit for a batch that could not be read is a step, as under `Replica`. So is one that a program makes after the sampler has finished, since a loop that goes by steps must end.
 
+An independent test found that workers could then end a step apart, since one that had skipped ahead never goes back. Each now reports the step that it shows.
+
 **Cost.** One byte in each header. After a wait, a worker that trails the others may show one step for up to `overlap` commits. Under plain DiLoCo, the round after a short one ends on the next multiple of `inner_steps`.
 
-**Tests.** In `tests/torch/schemes/test_idle_steps.py`, `test_the_commits_after_the_end_of_the_data_are_no_steps` and `test_nor_are_those_of_a_group_whose_last_batches_have_to_wait`.
+**Tests.** In `tests/torch/schemes/test_idle_steps.py`, `test_the_commits_after_the_end_of_the_data_are_no_steps`, `test_the_group_ends_at_a_step_that_one_worker_has_reached_with_no_training` and `test_nor_are_those_of_a_group_whose_last_batches_have_to_wait`.

@@ -148,3 +148,12 @@ def test_nor_are_those_of_a_group_whose_last_batches_have_to_wait(configs, schem
 
     for steps in together(configs, [job.replica for job in jobs], loop):
         assert steps == sorted(steps) and 12 <= steps[-1] < 100
+
+
+def test_the_group_ends_at_a_step_that_one_worker_has_reached_with_no_training(configs, tmp_path):
+    job = dealt(StreamingDiLoCo, 20, shuffle=False)
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(dict.fromkeys([*range(19), -1], 0)):  # The last cannot be read.
+            job.step(worker)
+        step, path = worker.step, worker.save(tmp_path / "saved")
+    assert dealt(StreamingDiLoCo, 20, epochs=2).resumes_at(configs[0], path) == step

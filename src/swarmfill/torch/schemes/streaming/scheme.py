@@ -433,6 +433,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.keep_seeded()
         before = self._merge(thread, header)
         pending, report = any(work.steps for work in self._work), self._report()
+        if self.sampler and not (header.draining or self._finished):
+            self._trained_to = self._shown  # It never goes back, so the others must stop there too.
         # The group's step goes by its syncs, which this trainer's idle commits are ahead of.
         synced = self._schedule.step_after(self._syncs) - (self._shown if header.rests else 0)
         idle_steps = min(self._idle_steps, synced)
