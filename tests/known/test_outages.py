@@ -33,3 +33,11 @@ def test_training_goes_on_beside_a_large_corrupt_file_that_is_read_in_order(monk
     storage.ruined = range(800, 20_800)
     train(sampler, storage, 110)
     assert storage.waited_s < loader.OUTAGE_S
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/corrupt-share-ends-workers.md")
+def test_a_corrupt_file_that_is_in_most_batches_ends_no_worker(monkeypatch):
+    storage, sampler = Storage(monkeypatch), Sampler(200_000, 64)
+    reader = train(sampler, storage, 200)
+    storage.ruined = range(8_000)
+    train(sampler, storage, 5, reader)
