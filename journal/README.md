@@ -163,6 +163,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Cheaper and steadier tests](cheaper-and-steadier-tests.md)
 - [The simulator's layers](simulator-layers.md)
 - [What 88,000 fresh seeds found](fresh-seeds.md)
+- [The main job under faults](the-main-job-under-faults.md)
 - [Folders that show the design](source-layout.md)
 - [Workers on separate machines](separate-machines.md)
 - [Only an uplink that overflows its queue is paced](full-links.md)

@@ -115,3 +115,14 @@ A model that had not written these copies read both.
 | --- | --- | --- |
 | The judge of [the main job](the-main-job-under-faults.md) | It orders losses by their syncs, and no longer excuses a wild worker's first offers. | It holds. |
 | The finder of [lost samples](bugs/streaming-loses-used-samples.md) | It wants each count to be exactly 1, in place of a threshold on the last weights. | It holds. |
+
+## After 784a3c2d, by independent readers
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulator's judge | A copy that the log contradicts is marked as corrupt, and fewer workers may skip a seal. | It is stricter. |
+| Two tests of thinning rescue files | They run on a crowded disk. | It holds, since [only then do other runs' files go](bugs/sweep-deletes-rescue-files.md). No test pins the threshold. |
+| `test_pruning`, `test_trust`, a resume at another size | They gained cases, or follow a new form. | They are as strict. |
+| `test_turnover` | A large state is now walked in each step, where its walk had to be kept. | That is the cost of [a fix](bugs/late-replacement-doubles-memory.md), whose expected failure now passes. |
+| `test_streaming_joins` | Two expected failures are gone. If the joiner had to wait, only the flipped bit is compared. | It is stricter about refusals, and weaker about the state in the case that used to be excused. |
+| A roll between a device and a CPU | [The founder rests longer](flaky-tests.md). | No assertion changed. It tolerates a slower joiner. |

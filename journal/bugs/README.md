@@ -403,6 +403,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
+| 2 | [A late save to a bucket once returned a URL that was not there](late-saves-url-was-missing-once.md) | Open |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
 | 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Limit |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
@@ -781,6 +782,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
 | 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
+| 3 | [A corrupt file with samples in most batches ends the worker after five minutes](corrupt-share-ends-workers.md) | Open |
 | 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
 | 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
