@@ -171,6 +171,27 @@ def test_late_saves_of_one_step_at_once_each_keep_their_url(bucket, monkeypatch)
     assert [*map(bucket.restored, named)] == [10, 10]
 
 
+@pytest.mark.parametrize("later", [11, 13], ids=["late too", "the newest"])
+def test_a_later_step_that_is_saved_first_does_not_end_a_late_saves_url(bucket, later):
+    def overtake(method, path):
+        if method == "PUT" and path.endswith(".json"):
+            bucket.proxy.meddle = lambda *_: None
+            bucket.save("x", later, keep=0)
+
+    bucket.save("x", 12)
+    bucket.proxy.meddle = overtake
+    named = bucket.save("x", 10, keep=0).path
+    assert later in bucket.steps() and bucket.restored(named) == 10
+    bucket.save("x", 9, keep=0)
+    assert bucket.restored(named) == 10
+
+
+def test_late_saves_that_follow_each_other_do_not_pile_up(bucket):
+    for step in 20, 1, 2, 3:
+        bucket.save("x", step, keep=0)
+    assert bucket.steps() == [3, 20]
+
+
 def test_a_checkpoint_that_was_just_replaced_lets_no_unrelated_run_in(bucket):
     def replace_first(method, path):
         if identity in path and "list-type" in path:

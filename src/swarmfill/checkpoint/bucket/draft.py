@@ -181,12 +181,13 @@ class BucketDraft:
         new = Remote(self._bucket, manifest, contents)
         sound = (each for each in others if not each.manifest.objection)
         dispute, reason = ranking.verdict(new, old, doubt, self.rivalry.dispute, sound)
-        replaces = [] if reason else sorted(self._catalog.ids())
+        seen = sorted(self._catalog.ids())
         new.manifest = msgspec.structs.replace(
             manifest,
             objection=reason,
             disputed=bool(dispute),
-            replaces=replaces,
+            replaces=[] if reason else seen,
+            follows=seen if reason else [],
             doubted=bool(doubt),
         )
         return new

@@ -57,6 +57,8 @@ class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     parts: list[DataObject]
     doubted: bool | msgspec.UnsetType = msgspec.UNSET
     """Its writer doubted its bytes, whatever else it objected."""
+    follows: list[str] = []
+    """If there was an objection, the ids of the checkpoints that its writer saw."""
 
     @property
     def was_only_outranked(self) -> bool:

@@ -84,10 +84,13 @@ def superseded(
 
 
 def _is_named(old: Remote, checkpoints: Sequence[Remote]) -> bool:
-    """Its writer has returned its own URL, which holds until a later step is saved after it."""
+    """Its writer has returned its own URL, which holds until a later step is saved after it.
+
+    The dates cannot tell that, since a manifest has its date before it is in the bucket.
+    """
     return bool(old.manifest.objection) and not any(
         new.contents.step > old.contents.step
-        and new.sequence > old.sequence
+        and old.manifest.id in (new.manifest.replaces or new.manifest.follows)
         and new.contents.run == old.contents.run
         for new in checkpoints
     )
