@@ -8,7 +8,7 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** The watch for a notice began in Python's signal handler, which runs only once that call returns.
 
-**Fix.** While the worker waits for data or a save, a thread hears signals through Python's wakeup descriptor, and writes the file after the same 5 s. A program that has set a wakeup descriptor of its own, as asyncio's `add_signal_handler` does, keeps it, since Python has only one.
+**Fix.** While the worker waits for data or a save, a thread hears signals through Python's wakeup descriptor, and writes the file after the same 5 s. Python has only one, so the first fix stood back for a program that had set its own, as asyncio's `add_signal_handler` does. The thread now passes each signal on to that descriptor, which is put back after the wait.
 
 **Cost.** One thread and two descriptors in a program that handles SIGTERM, and two calls of `set_wakeup_fd` for each batch.
 

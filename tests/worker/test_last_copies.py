@@ -264,7 +264,10 @@ def test_after_a_notice_the_rescue_file_comes_first_and_the_save_outlasts_an_out
         assert set(rescued) == {3} and machine.rescued() == []
 
 
-def test_a_notice_brings_a_rescue_file_though_no_signal_ends_the_hung_call(machine, monkeypatch):
+@pytest.mark.parametrize("has_own_wakeup", [False, True])
+def test_a_notice_brings_a_rescue_file_though_no_signal_ends_the_hung_call(
+    machine, monkeypatch, has_own_wakeup
+):
     def on_a_hard_mount(draft, *arguments, place=Draft.place):
         monkeypatch.setattr(Draft, "place", place)
         # Unlike Python's own waits, `system` goes on waiting after a signal.
@@ -276,9 +279,14 @@ def test_a_notice_brings_a_rescue_file_though_no_signal_ends_the_hung_call(machi
     statuses = []
     monkeypatch.setattr(Draft, "place", on_a_hard_mount)
     monkeypatch.setattr(backup, "shares_first_disk", lambda _: False)
-    with machine.worker() as worker:
+    receiver, sender = socket.socketpair()
+    with receiver, sender, machine.worker() as worker:
+        sender.setblocking(False)
+        receiver.settimeout(60)
+        signal.set_wakeup_fd(own := sender.fileno() if has_own_wakeup else -1)
         worker.save(machine.folder / "checkpoint")
-    assert statuses == [0] and signal.set_wakeup_fd(-1) == -1
+        assert signal.set_wakeup_fd(-1) == own and statuses == [0]
+        assert not has_own_wakeup or signal.SIGTERM in receiver.recv(64)
 
 
 def test_a_program_keeps_its_own_wakeup_descriptor(machine):
