@@ -119,6 +119,9 @@ def are_same(items: Iterator[Any], others: list[Any], /) -> bool:
 def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
     """Maps fresh pages by writing zeros. It ends early once `stop[0]` is set."""
 
+def delete_if_exit_succeeds(file: bytes, /) -> None:
+    """The file and its folder go if this process exits with 0. Without glibc they stay."""
+
 def prefault(mapping: ReadableBuffer, /) -> None: ...
 
 @final

@@ -42,7 +42,7 @@ from swarmfill.transfer import Progress, Puller, StateReader
 from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.versions import UNVERSIONED
 from swarmfill.updates.results import SKIPPED, Commit, JoinReport, Means, Statistics, Update
-from swarmfill.worker import effects, handled, notice
+from swarmfill.worker import effects, exits, handled, notice
 from swarmfill.worker.checking.differences import Differences
 from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.checking.sealing import Sealing
@@ -94,12 +94,6 @@ def _is_orderly(error: BaseException | None) -> bool:
     return error is None
 
 
-def _uncaught() -> BaseException | None:
-    """The exception that has ended the program, if it is exiting."""
-    is_exiting = not threading.main_thread().is_alive() and not hasattr(sys, "ps1")
-    return getattr(sys, "last_value", None) if is_exiting else None
-
-
 @contextlib.contextmanager
 def _attempt(what: str) -> Iterator[None]:
     """For a worker that stops. The first error is the one to raise."""
@@ -115,7 +109,7 @@ _open: weakref.WeakSet[Engine] = weakref.WeakSet()
 @atexit.register
 def _keep_unclosed() -> None:
     """A program that uses no `with` never closes a worker that an exception passes."""
-    for engine in tuple(_open) if _uncaught() else ():
+    for engine in tuple(_open) if exits.uncaught() or exits.is_undecided() else ():
         engine.end_at_exit()
 
 
@@ -326,6 +320,7 @@ class Engine:
     def end_at_exit(self) -> None:
         """A thread that is applying or repairing is interrupted, and then keeps the copy itself."""
         if self._owner.is_here:
+            self._has_announced_end |= exits.is_undecided()  # It has no good end to tell of.
             self.note_ending()
             self.sidecar.interrupt()
             is_ours = self._driving.acquire(timeout=_EXIT_WAIT_S)
@@ -400,7 +395,7 @@ class Engine:
 
     def note_ending(self) -> None:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
-        error = _uncaught() or handled.own(sys.exception())
+        error = exits.uncaught() or handled.own(sys.exception())
         failed = isinstance(error, SystemExit) and bool(error.code)
         well = _is_orderly(error) and not failed
         is_interrupted = self.sidecar.was_interrupted and isinstance(error, WorkerClosed)

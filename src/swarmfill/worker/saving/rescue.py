@@ -19,7 +19,7 @@ from pathlib import Path
 
 import xxhash
 
-from swarmfill import shortage
+from swarmfill import _native, shortage
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import history
 from swarmfill.checkpoint.copies import Copy
@@ -31,7 +31,7 @@ from swarmfill.errors import StorageFailed, SwarmfillError
 from swarmfill.group import events
 from swarmfill.net import files
 from swarmfill.state.layout import Capture, State
-from swarmfill.worker import notice
+from swarmfill.worker import exits, notice
 from swarmfill.worker.saving import backup
 from swarmfill.worker.saving.overhearing import Overhearer
 from swarmfill.worker.saving.saver import Saver
@@ -62,6 +62,8 @@ _FAILED = "This worker ends with an error, and knows of no other copy"
 _AHEAD = "This worker leaves, and its last step has yet to reach any worker that stays"
 _ENDING = "ending"
 """Stands for any of the last five reasons."""
+_UNCLOSED = "This worker's program exits without having closed it"
+_IF_IT_FAILS = "%s. Unless the exit status is 0, its state stays in %s for `restore`."
 
 
 def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
@@ -133,24 +135,27 @@ def _write(
     return path
 
 
-def _thin_out(latest: Path, series: bytes) -> None:
+def _thin_out(latest: Path, series: bytes, spared: Path | None = None) -> None:
     if series:
         with contextlib.suppress(OSError):
-            _delete_needless(latest.parent, _prefix_of(series))
+            _delete_needless(latest.parent, _others_of(latest, series, spared))
 
 
-def _delete_needless(latest: Path, prefix: str) -> None:
+def _others_of(latest: Path, series: bytes, spared: Path | None = None) -> list[Path]:
+    found = [
+        file
+        for file in latest.parents[1].glob(f"{_prefix_of(series)}*/{FILE_NAME}")
+        if file not in (latest, spared) and file.parent.lstat().st_uid == os.geteuid()
+    ]
+    return sorted(found, key=lambda each: each.stat().st_mtime_ns)
+
+
+def _delete_needless(latest: Path, earlier: list[Path]) -> None:
     """Deletes a series' files that the latest makes needless, but never the first.
 
     The first shows the dispute as it began, and may hold a state that has since lost. Another run's
     file may be no earlier start's, but another trial's only result, so it goes only for room.
     """
-    earlier = [
-        file
-        for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
-        if file.parent != latest and file.parent.lstat().st_uid == os.geteuid()
-    ]
-    earlier.sort(key=lambda each: each.stat().st_mtime_ns)
     new, copies = Copy.at(latest / FILE_NAME), {file: Copy.at(file) for file in earlier}
     furthest = max(filter(None, copies.values()), key=lambda c: c.contents.step, default=None)
     for file in earlier[1:]:
@@ -213,6 +218,11 @@ def _remove(file: Path | None) -> None:
     if file:
         shutil.rmtree(file.parent, ignore_errors=True)
         log.info("Deleted the rescue file %s, which is no longer needed.", file)
+
+
+def _leave_to_the_status(file: Path) -> None:
+    _native.delete_if_exit_succeeds(os.fsencode(file))
+    log.warning(_IF_IT_FAILS, _UNCLOSED, file)
 
 
 class Rescue:
@@ -384,8 +394,9 @@ class Rescue:
         may be about to end with none of their own.
         """
         if not (self._has_crashed or self._save_failed):
-            return
-        if (self._save_failed and not self._has_trained_on) or not leave():
+            if exits.is_undecided() and self._saver.is_unsaved and not leave():
+                self._write_for_a_bad_status()
+        elif (self._save_failed and not self._has_trained_on) or not leave():
             self._ended_well = False
             with self._lock:
                 self._write_last(_UNSAVED if self._save_failed else _FAILED)
@@ -411,6 +422,8 @@ class Rescue:
             self._closed, self.samplers = True, tuple
             self._overhearer.close()
             if self._ended_well and (self._is_passed or not was_stopped):
+                while self._files and exits.is_undecided():
+                    _leave_to_the_status(self._files.pop())
                 self._delete(_ALONE, _ENDING)
             for path in self._files:
                 log.warning("This worker's rescue file stays: %s.", path)
@@ -423,6 +436,13 @@ class Rescue:
 
     def _faces_suspect(self) -> bool:
         return any(each.faces_suspect() for each in self.samplers())
+
+    def _write_for_a_bad_status(self) -> None:
+        """The new file may yet go, so only the latest earlier one can make others needless."""
+        if new := _write_whole(self._saver, _UNCLOSED, self._series):
+            _leave_to_the_status(new)
+            if earlier := _others_of(new, self._series):
+                _thin_out(earlier[-1], self._series, spared=new)
 
     def _write_last(self, reason: str) -> None:
         if self._saver.is_unsaved and not self._closed:
