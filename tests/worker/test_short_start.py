@@ -43,6 +43,23 @@ def test_a_join_waits_for_descriptors(tmp_path, limit):
     assert said.stdout.split() == ["waited", "8.0"]
 
 
+@pytest.mark.parametrize("limit", [4, 5, 6])
+def test_a_tools_first_event_loop_waits_for_them_too(limit):
+    """With so few, libuv gets its first descriptor, and not the pipe without which it aborts."""
+    program = "from swarmfill.transfer.background import Background" + PROGRAM.split("with ")[0]
+    line = [
+        sys.executable,
+        "-B",
+        "-c",
+        f"{program}Background('pull').close()",
+        ".",
+        "a:1",
+        f"{limit}",
+    ]
+    said = subprocess.run(line, stdout=subprocess.PIPE, text=True, timeout=90, check=True)
+    assert said.stdout.split() == ["waited"]
+
+
 SUDDEN = """
 import contextlib, itertools, os, resource, sys, threading
 import numpy as np

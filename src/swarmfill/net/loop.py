@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import logging
 import socket
 from collections.abc import Callable
@@ -59,3 +60,13 @@ class Loop(uvloop.Loop):
     def close(self) -> None:
         self._pool.shutdown(wait=False)
         super().close()
+
+
+@functools.cache
+def prepare() -> None:
+    """Makes this process's first loop while descriptors are to be had.
+
+    libuv aborts the process if that one cannot open a pipe. Later loops only raise.
+    """
+    shortage.await_descriptors()
+    shortage.patiently(uvloop.Loop).close()

@@ -10,8 +10,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from swarmfill import shortage
-from swarmfill.net import forks
-from swarmfill.net.loop import Loop
+from swarmfill.net import forks, loop
 
 T = TypeVar("T")
 _EXIT_S = 2.0
@@ -21,7 +20,8 @@ class Background:
     def __init__(self, name: str) -> None:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
         shortage.patiently(forks.open_standard_streams)
-        self._loop = shortage.patiently(Loop)
+        loop.prepare()
+        self._loop = shortage.patiently(loop.Loop)
         self._closed, self._ending = False, asyncio.Event()
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
         shortage.start(self._thread)

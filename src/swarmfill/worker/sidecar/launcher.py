@@ -27,7 +27,7 @@ from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.inbox import Inbox
 from swarmfill.net import address as addresses
-from swarmfill.net import forks, frames, revocation
+from swarmfill.net import forks, frames, loop, revocation
 from swarmfill.net.advertising import advertised, labelled
 from swarmfill.net.listener import listen
 from swarmfill.worker import effects
@@ -79,6 +79,7 @@ class Launcher:
         # That leaves room to finish. A shortage may still begin at any of these calls.
         patiently = shortage.patiently
         patiently(forks.open_standard_streams)
+        loop.prepare()
         listening = patiently(lambda: reserve(config.listen))
         self._port = patiently(lambda: _duplicate(listening))
         port = self._port_number = listening.getsockname()[1]
