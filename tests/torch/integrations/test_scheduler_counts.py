@@ -99,9 +99,10 @@ def test_a_pair_may_work_out_its_count_from_the_loaders_length(together):
     assert together(work) == [8, 8]
 
 
-def test_a_resumed_count_may_be_rounded_once_for_all_epochs():
+@pytest.mark.parametrize(("accumulate", "count"), [(2, 9), (4, 4), (4, 5)])
+def test_a_resumed_count_may_be_rounded_once_for_all_epochs(accumulate, count):
     replica = Mock(sampler=Mock(epoch=2), epoch_step=0, progress=2.0)
     progress = accelerate._Progress(Mock(replica=replica, size=1, step=10))
     progress.counts.default_factory, schedule = Mock, Mock()
-    progress.begin_counts([schedule], 9 / 2)
-    assert 2 * 9 // 2 in progress.counts[id(schedule)].found.call_args.args[2]
+    progress.begin_counts([schedule], 9 / accumulate)
+    assert count in progress.counts[id(schedule)].found.call_args.args[2]
