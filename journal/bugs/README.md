@@ -84,6 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A long check saw growing threads or memory, and one stall](sidecars-may-grow.md) | Open |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
+| 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
@@ -396,6 +397,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
 | 2 | [A forced founder yielded to another machine's restore, and then founded too](forced-founder-yields-and-founds.md) | Fixed |
+| 2 | [A forked child that fails with its worker open leaves no rescue file](forked-child-leaves-no-file.md) | Open |
 | 2 | [A founder with no copy failed at each start, and all waited for it](founder-killed-while-saving-stops-all.md) | Fixed |
 | 2 | [A handover's note passed for a saved copy, so the last survivor could not be recovered](note-passes-for-a-saved-copy.md) | Fixed |
 | 2 | [A holder answered `/ready` in the middle of its pull](holder-is-ready-in-mid-pull.md) | Fixed |
@@ -403,7 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
-| 2 | [A late save to a bucket once returned a URL that was not there](late-saves-url-was-missing-once.md) | Open |
+| 2 | [A late save to a bucket returned a URL that was not there](late-saves-url-was-missing-once.md) | Fixed |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
 | 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Limit |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
@@ -497,7 +499,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`scancel --full --signal=TERM` killed the workers unsaved](slurm-full-term-kills-workers-unsaved.md) | Fixed |
 | 2 | [`should_found` was true beside a live run whose certificates had expired](founder-ignores-an-expired-run.md) | Fixed |
 | 2 | [`sys.exit` or Ctrl-C during `apply` left no rescue file](exit-in-apply-leaves-no-file.md) | Fixed |
-| 2 | [`sys.exit` with an error leaves no rescue file if the worker is never closed](unclosed-exit-is-not-seen.md) | Limit |
+| 2 | [`sys.exit` with an error left no rescue file if the worker was never closed](unclosed-exit-is-not-seen.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
 | 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |

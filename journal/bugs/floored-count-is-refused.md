@@ -8,7 +8,7 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cause.** [The check of offsets](schedulers-offset-is-not-seen-after-a-resume.md) knew only counts that round each epoch.
 
-**Fix.** It accepts that count too, rounded down or up. The first fix forgot the second. The rate never depends on the count.
+**Fix.** It accepts that count too, rounded down or up. The first fix forgot the second. To round up within an epoch too let an offset of one pass, so only whole epochs are. The rate never depends on the count.
 
 **Cost.** None.
 

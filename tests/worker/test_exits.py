@@ -60,3 +60,19 @@ def test_restarts_that_all_exit_so_do_not_fill_the_disk(run, tmp_path):
     for _ in range(5):
         assert run("sys.exit(1)").returncode == 1
     assert len(rescue_files(tmp_path)) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/forked-child-leaves-no-file.md"
+)
+def test_a_forked_child_that_fails_with_its_worker_open_keeps_the_state(tmp_path):
+    program = (
+        "from multiprocessing import get_context\n"
+        f"child = get_context('fork').Process(None, exec, args=({PROGRAM!r}, {{}}))\n"
+        "child.start(), child.join(), print(child.exitcode)"
+    )
+    line = [sys.executable, "-c", program, throwaway_run(tmp_path / "keys", "a")["a"]]
+    variables = os.environ | {"TMPDIR": str(tmp_path), "END": "sys.exit(7)"}
+    assert subprocess.check_output(line, env=variables, timeout=120) == b"7\n"
+    if not rescue_files(tmp_path):
+        pytest.fail("No rescue file was written.")

@@ -483,7 +483,7 @@ class _Progress:
         for length in {*exact, *map(math.floor, exact), *map(math.ceil, exact)}:
             for rounded in math.floor, math.ceil:
                 start = rounded(replica.sampler.epoch * length)
-                by_data += start, start + replica.epoch_step, rounded(replica.progress * length)
+                by_data += start, start + replica.epoch_step, int(replica.progress * length)
         for at, each in enumerate(schedulers):
             count, own = self.counts[id(each)], getattr(each.scheduler, "last_epoch", group.step)
             if group.founds:
