@@ -2,8 +2,15 @@
 
 import pytest
 
+from swarmfill.group.node.status import credit
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, listen, take_steps
+from tests.lab.simulator.staging import (
+    group,
+    keeps_its_first_state,
+    listen,
+    run_briskly_until,
+    take_steps,
+)
 
 
 def left_to_a_laggard(world, name, pause_s, flips):
@@ -33,3 +40,45 @@ def test_so_does_a_dropped_trainer_that_inherits_the_run(flips):
     world = group("aa")
     heir = world.workers["w1"]
     assert left_to_a_laggard(world, "w1", 20.0, flips) == flips == heir.lane.dead
+
+
+def left_to_two_laggards(flipped, stable):
+    world = group("a")
+    world.join(Host("h", stable=True), standby=True)
+    world.join(Host("i", stable=stable), standby=True)
+    take_steps(world, 8)
+    for name in "hi":
+        world.pause(name, 3.0, trainer_only=True)
+    world.timeline.run(0.5)
+    world.workers[flipped].flip_in_apply()
+    world.timeline.run(1.5)
+    holders = world.workers["h"], world.workers["i"]
+    world.leave("w0")
+    return world, holders
+
+
+@pytest.mark.parametrize("stable", [True, False])
+def test_two_standbys_that_agree_keep_the_run_against_a_trainers_flip(stable):
+    world, holders = left_to_two_laggards("w0", stable)
+    world.timeline.run(15)
+    assert not any(each.lane.dead for each in holders)
+    world.join(Host("new"))
+    take_steps(world, 5)
+    assert keeps_its_first_state(world) and len(world.live()) == 3
+
+
+def test_a_flipped_heir_gives_way_to_a_sound_standby():
+    world, (heir, other) = left_to_two_laggards("h", True)
+    world.timeline.run(15)
+    assert other.sidecar.node.view.senior == "i"
+    world.join(Host("new"))
+    take_steps(world, 10)
+    assert keeps_its_first_state(world) and not heir.lane.dead
+
+
+def test_a_disputed_heir_vouches_for_no_copy():
+    world, (heir, _) = left_to_two_laggards("h", True)
+    node = heir.sidecar.node
+    run_briskly_until(world, lambda: node.context.disputes)
+    _, vouches, *_ = credit(node, "new")
+    assert node.view.senior == "h" and not vouches
