@@ -264,6 +264,7 @@ bool sink_store(Sink *sink, const BlockHeader *header, const uint8_t *data, uint
 
 /* sums.c: weighted sums of gradients. */
 PyObject *memory_add_to(Memory *memory, PyObject *args);
+PyObject *memory_marks(Memory *memory, PyObject *unused);
 void span_add(const Span *span, size_t block, const uint8_t *data, float weight);
 void sum_free(struct Sum *sum);
 
@@ -281,7 +282,7 @@ PyObject *map_pages(PyObject *module, PyObject *args);
 PyObject *delete_if_exit_succeeds(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);
-PyObject *project(PyObject *module, PyObject *args);
+PyObject *mark(PyObject *module, PyObject *args);
 PyObject *copy_floats(PyObject *module, PyObject *args);
 PyObject *accept_stream(PyObject *module, PyObject *fd);
 PyObject *set_pace(PyObject *module, PyObject *rate);

@@ -213,5 +213,6 @@ static void memory_dealloc(Memory *self) {
 }
 
 static PyMemberDef members[] = {{"nbytes", T_PYSSIZET, offsetof(Memory, bytes), READONLY}, {NULL}};
-static PyMethodDef methods[] = {METHOD(memory, add_to, METH_VARARGS), METHOD(memory, mirror, METH_VARARGS), {NULL}};
+static PyMethodDef methods[] = {METHOD(memory, add_to, METH_VARARGS), METHOD(memory, marks, METH_NOARGS),
+                                METHOD(memory, mirror, METH_VARARGS), {NULL}};
 TYPE(Memory, memory, .tp_members = members, .tp_methods = methods);

@@ -2,6 +2,7 @@
 #include "core.h"
 #include "sync.h"
 
+#include <endian.h>
 #include <math.h>
 
 enum { RUN_VALUES = 4096, LOCKS = 61, EXPONENT = 0x7f800000 };
@@ -13,6 +14,7 @@ enum { RUN_VALUES = 4096, LOCKS = 61, EXPONENT = 0x7f800000 };
 #endif
 
 typedef struct { Py_buffer view; float weight; } Term;
+typedef union { uint32_t bits; float value; } Word;
 typedef float __attribute__((aligned(1), may_alias)) Value; /* A caller's bytes may start anywhere. */
 
 /* A run at a time, so that the total stays in the cache and is written once. */
@@ -30,30 +32,76 @@ WIDE static void add_floats(uint8_t *out, size_t size, const Term *terms, size_t
     }
 }
 
+/* One step of SplitMix64. */
+static inline uint64_t mixed(uint64_t word) {
+    word += 0x9e3779b97f4a7c15;
+    word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
+    word = (word ^ word >> 27) * 0x94d049bb133111eb;
+    return word ^ word >> 31;
+}
+
+/* Stands for these bytes, at this place in an update and with this weight. It is the sum of its blocks' marks. */
+static uint64_t mark_of(const uint8_t *data, size_t size, size_t start, float weight) {
+    uint64_t total = 0, hash[HASH_BYTES / sizeof(uint64_t)], seed = mixed((Word){.value = weight}.bits);
+    for (size_t at = 0; at < size; at += BLOCK_BYTES) {
+        hash_block(data + at, LESSER(size - at, (size_t)BLOCK_BYTES), (uint8_t *)hash);
+        total += mixed(be64toh(hash[0]) ^ mixed(seed + start + at));
+    }
+    return total;
+}
+
+PyObject *mark(PyObject *module, PyObject *args) {
+    Py_buffer data;
+    Py_ssize_t start;
+    float weight;
+    uint64_t found;
+    if (!PyArg_ParseTuple(args, "y*nf", &data, &start, &weight)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    found = mark_of(data.buf, data.len, start, weight);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&data);
+    return PyLong_FromUnsignedLongLong(found);
+}
+
 /* A sum that the streams' threads build in place, in whatever order its terms come. */
 typedef struct Sum {
     Term own; /* It goes in with the first term of each piece, which saves a pass. */
     size_t piece_bytes;
+    _Atomic uint64_t marks; /* Those of what its additions have made, less those of what they have used. */
     pthread_mutex_t locks[LOCKS];
     bool begun[];
 } Sum;
 
-WIDE static void add_onto(Value *restrict total, const Value *restrict from, size_t values, float weight) {
-    for (size_t at = 0; at < values; at++) total[at] += weight * from[at];
+WIDE static void add_pair(uint8_t *out, size_t size, const Term *terms, size_t count) {
+    const Value *first = terms[0].view.buf, *second = terms[1].view.buf;
+    const float one = terms[0].weight, other = terms[1].weight;
+    if (count == 1) for (size_t at = 0; at < size / sizeof(float); at++) ((Value *)out)[at] = one * first[at];
+    else for (size_t at = 0; at < size / sizeof(float); at++) ((Value *)out)[at] = one * first[at] + other * second[at];
 }
 
+/* Each addition is done twice. One result is marked and the other kept, and the terms are marked in between.
+   So whenever a bit flips, in a term or in either result, some mark is never cancelled. */
 void span_add(const Span *span, size_t block, const uint8_t *data, float weight) {
     Sum *sum = span->memory->sum;
-    size_t start = span->start + block * BLOCK_BYTES, size = block_size(span->bytes, block), piece = start / sum->piece_bytes;
+    size_t start = span->start + block * BLOCK_BYTES, size = block_size(span->bytes, block), piece = start / sum->piece_bytes, count = 2;
     uint8_t *total = (uint8_t *)span->memory->views[0].buf + start;
-    Term terms[] = {{{.buf = (void *)data}, weight}, sum->own};
-    if (sum->own.view.len) terms[1].view.buf = (uint8_t *)sum->own.view.buf + start;
+    _Alignas(64) uint8_t trial[BLOCK_BYTES];
+    Term terms[] = {{{.buf = (void *)data}, weight}, {{.buf = total}, 1}};
     pthread_mutex_lock(&sum->locks[piece % LOCKS]);
-    if (sum->begun[piece]) add_onto((Value *)total, (const Value *)data, size / sizeof(float), weight);
-    else add_floats(total, size, terms, sum->own.view.len ? 2 : 1);
+    const bool begun = sum->begun[piece];
+    if (!begun && sum->own.view.len) terms[1] = (Term){{.buf = (uint8_t *)sum->own.view.buf + start}, sum->own.weight};
+    else if (!begun) count = 1;
+    add_pair(trial, size, terms, count);
+    uint64_t marks = mark_of(trial, size, start, 1);
+    for (const Term *term = terms; term < terms + count; term++) marks -= mark_of(term->view.buf, size, start, term->weight);
+    if (begun) add_pair(total, size, terms, count);
+    else add_floats(total, size, terms, count);
     sum->begun[piece] = true;
     pthread_mutex_unlock(&sum->locks[piece % LOCKS]);
+    sum->marks += marks;
 }
+
+PyObject *memory_marks(Memory *memory, PyObject *unused) { return PyLong_FromUnsignedLongLong(memory->sum ? memory->sum->marks : 0); }
 
 void sum_free(Sum *sum) {
     if (sum) PyBuffer_Release(&sum->own.view);
@@ -76,8 +124,6 @@ PyObject *memory_add_to(Memory *memory, PyObject *args) {
     for (size_t at = 0; at < LOCKS; at++) pthread_mutex_init(&memory->sum->locks[at], NULL);
     Py_RETURN_NONE;
 }
-
-typedef union { uint32_t bits; float value; } Word;
 
 static inline int32_t magnitude(float value) { return (Word){.value = value}.bits & INT32_MAX; }
 
@@ -107,50 +153,6 @@ PyObject *copy_floats(PyObject *module, PyObject *args) {
     PyBuffer_Release(&to);
     PyBuffer_Release(&from);
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(peak);
-}
-
-enum { LANES = 16 };
-
-static inline float with_random_sign(float value, uint32_t place) {
-    uint32_t hash = place * 0x9e3779b1;
-    return (Word){(Word){.value = value}.bits ^ ((hash ^ hash >> 15) * 0x85ebca6b & 1u << 31)}.value;
-}
-
-WIDE static void project_floats(const Value *values, size_t count, uint32_t first, double *amount, double *squares) {
-    double amounts[LANES] = {0}, squared[LANES] = {0};
-    size_t whole = count - count % LANES;
-    for (size_t start = 0; start < whole; start += RUN_VALUES) {
-        float run[RUN_VALUES];
-        uint32_t length = LESSER(whole - start, (size_t)RUN_VALUES), place = first + start;
-        for (uint32_t at = 0; at < length; at++) run[at] = with_random_sign((values + start)[at], place + at);
-        for (const float *next = run; next < run + length; next += LANES)
-            for (int lane = 0; lane < LANES; lane++) amounts[lane] += next[lane];
-        for (const float *next = run; next < run + length; next += LANES)
-            for (int lane = 0; lane < LANES; lane++) squared[lane] += (double)next[lane] * next[lane];
-    }
-    for (int lane = 0; lane < LANES; lane++) *amount += amounts[lane], *squares += squared[lane];
-    for (size_t at = whole; at < count; at++)
-        *amount += with_random_sign(values[at], first + at), *squares += (double)values[at] * values[at];
-}
-
-PyObject *project(PyObject *module, PyObject *args) {
-    Py_buffer values;
-    unsigned int first;
-    double amount = 0, squares = 0;
-    if (!PyArg_ParseTuple(args, "y*I", &values, &first)) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    project_floats(values.buf, values.len / sizeof(float), first, &amount, &squares);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&values);
-    return Py_BuildValue("dd", amount, squares);
-}
-
-/* One step of SplitMix64. */
-static inline uint64_t mixed(uint64_t word) {
-    word += 0x9e3779b97f4a7c15;
-    word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
-    word = (word ^ word >> 27) * 0x94d049bb133111eb;
-    return word ^ word >> 31;
 }
 
 /* A row is a bfloat16 scale and then the codes. Byte j holds value j, and in its higher bits the

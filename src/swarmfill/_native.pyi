@@ -35,10 +35,10 @@ def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, st
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
     """Returns the largest magnitude among them, or NaN if one is."""
 
-def project(values: bytes | memoryview, first: int, /) -> tuple[float, float]:
-    """The sum of float32 values with a random sign for each place, and the sum of their squares.
+def mark(data: ReadableBuffer, start: int, weight: float, /) -> int:
+    """A 64-bit hash of bytes, their place in an update, and their weight as a float32.
 
-    The places count from `first`.
+    Modulo 2**64, it is the sum of its blocks' marks.
     """
 
 def sync_offer(
@@ -136,6 +136,9 @@ class Memory:
         A sink then adds each block to it. Spans start at multiples of `piece_bytes`, which is at
         most a block.
         """
+
+    def marks(self) -> int:
+        """The `mark` of all that those additions have made, less that of all they have used."""
 
     def mirror(self, mirrors: list[tuple[int, memoryview, bool]], /) -> None:
         """Before a sink has it. Each is a start in its bytes, and a buffer that gets a second copy

@@ -1,5 +1,6 @@
 """A bit that flips in a sum reaches no state."""
 
+import asyncio
 import contextlib
 import functools
 import types
@@ -11,8 +12,10 @@ import uvloop
 
 from swarmfill import _native
 from swarmfill.group import events
-from swarmfill.group.allreduce import checksums, sums
+from swarmfill.group.allreduce import stripes, sums
 from swarmfill.group.io import exchanger
+from swarmfill.group.io.step_streams import Outbound
+from swarmfill.group.log import records
 from swarmfill.updates import gradients
 from tests.group import rig
 
@@ -37,18 +40,9 @@ def flip_in_an_owner(monkeypatch, flip):
     monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
 
 
-SLIGHT = pytest.mark.xfail(  # It is found if it lands in a sum that lacks a member's gradient.
-    reason="journal/bugs/slight-flip-in-a-sum-is-applied.md", raises=AssertionError, strict=False
-)
-
-
+@pytest.mark.parametrize("value", [np.nan, 3e36, TOTAL + 1, TOTAL * (1 + 2**-20)])
 @pytest.mark.parametrize(
-    ("spoil", "striped_bytes", "value"),
-    [
-        *((flip_in_a_tree, events.STRIPED_BYTES, each) for each in (np.nan, 3e36, TOTAL + 1)),
-        *((flip_in_an_owner, 4, each) for each in (np.nan, 3e36, TOTAL + 1)),
-        pytest.param(flip_in_an_owner, 4, TOTAL * (1 + 2**-20), marks=SLIGHT),
-    ],
+    ("spoil", "striped_bytes"), [(flip_in_a_tree, events.STRIPED_BYTES), (flip_in_an_owner, 4)]
 )
 def test_a_sum_that_its_gradients_cannot_have_given_is_left_out(
     tmp_path, monkeypatch, caplog, spoil, striped_bytes, value
@@ -177,6 +171,104 @@ def test_the_lowest_bit_of_a_quantized_sum_is_found(tmp_path, monkeypatch, caplo
     assert caplog.text.count("cannot have given") == 1
 
 
+def flip_in_a_product(monkeypatch, flip):
+    scaled = sums._scaled
+    monkeypatch.setattr(sums, "_scaled", lambda *given: flip(scaled(*given)))
+
+
+def flip_between_two_additions(monkeypatch, flip):
+    """The leader owns every stripe. Its second feeder waits until the first has been added."""
+    ship, landed, begun = exchanger.SumJob.ship, exchanger.SumJob.landed, []
+
+    def shipped(job, is_early, own_bytes=np.inf):
+        plan = job.exchange.plan
+        is_second = job.exchange.me.name == max({"w2", "w3"} - {plan.leader})
+        if is_second and plan.contributors == b"\x07" and job.route not in begun:
+            asyncio.get_running_loop().call_later(0.005, job.stirred.set)
+            own_bytes = 0
+        return ship(job, is_early, own_bytes)
+
+    def noted(job, stripe, sender, weight):
+        start, stop, _, feeders, _ = job.exchange.duties[stripe]
+        if len(feeders) == 2 and job.route not in begun:
+            flip(job.update[start:stop])
+        begun.append(job.route)
+        return landed(job, stripe, sender, weight)
+
+    monkeypatch.setattr(stripes, "shares", lambda view, *_: bytes(len(view.slots)))
+    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
+    monkeypatch.setattr(exchanger.SumJob, "landed", noted)
+
+
+def flip_on_the_way(monkeypatch, flip):
+    """The sender's own copy stays right. A total has a weight of 1."""
+    ship = Outbound.ship
+
+    def shipped(outbound, stripe, data, weight, sink=0):
+        sent = data if weight == 1 else flip(memoryview(bytearray(data)))
+        ship(outbound, stripe, sent, weight, sink)
+
+    monkeypatch.setattr(Outbound, "ship", shipped)
+
+
+def flip_in_a_weight(monkeypatch, flip):
+    ship = Outbound.ship
+
+    def shipped(outbound, stripe, data, weight, sink=0):
+        label = np.array([weight], np.float32)
+        if weight != 1:
+            flip(label.view(np.uint8))
+        ship(outbound, stripe, data, float(label[0]), sink)
+
+    monkeypatch.setattr(Outbound, "ship", shipped)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "members", "striped_bytes"),
+    [
+        (flip_in_a_tree, 3, events.STRIPED_BYTES),
+        (flip_in_a_product, 3, events.STRIPED_BYTES),
+        (flip_between_two_additions, 3, 4),
+        (flip_on_the_way, 3, 4),
+        (flip_in_a_weight, 3, 4),
+        (flip_in_an_addition, 1, 4),
+    ],
+)
+def test_the_lowest_bit_of_a_float32_sum_is_found(
+    tmp_path, monkeypatch, caplog, spoil, members, striped_bytes
+):
+    pending = []
+
+    def flip(values):
+        with contextlib.suppress(IndexError):  # Several threads may come here at once.
+            values[0] ^= pending.pop()
+        return values
+
+    async def play():
+        group = rig.Group(tmp_path, values=100_001)
+        workers = await group.found(members, striped_bytes=striped_bytes)
+        assert "cannot have given" not in caplog.text
+        for flips in range(1, 6):  # A flip may land in a sum that is begun again.
+            pending.append(1)
+            await group.until(lambda: not pending)
+            await group.train(workers)
+            await group.train(workers)
+            assert caplog.text.count("cannot have given") <= flips
+        for worker in workers:
+            worker.kill()
+        return [each for worker in workers for each in worker.steps.values()]
+
+    rooted = functools.partial(events.Contribute, root=b"alike")
+    monkeypatch.setattr(
+        rig, "events", types.SimpleNamespace(**vars(events) | {"Contribute": rooted})
+    )
+    spoil(monkeypatch, flip)
+    for each in uvloop.run(play()):
+        right = sum(int(name[1:]) ** 2 for name in each.contributors)
+        assert (np.frombuffer(each.payload, np.float32) == right).all()
+    assert "cannot have given" in caplog.text
+
+
 @pytest.mark.parametrize(
     ("reduction", "striped_bytes"), [("mean", events.STRIPED_BYTES), ("mean", 4), ("quantized4", 4)]
 )
@@ -216,11 +308,36 @@ def test_the_lowest_bit_of_a_gradient_that_waits_for_its_sum_is_found(
 def test_rounding_is_never_taken_for_a_flip(members, scale, size):
     chance = np.random.default_rng(size)
     for make in (chance.standard_normal, lambda size: np.full(size, 0.1)):
-        total, entries = np.zeros(size, np.float32), []
-        for weight in chance.uniform(0.1, 9, members):
+        total, plain = sums.Sum("mean"), np.zeros(size, np.float32)
+        for rank, weight in enumerate(chance.uniform(0.1, 9, members)):
             gradient = (make(size) * scale).astype(np.float32)
-            total += gradient * np.float32(weight)
-            entries.append(checksums.of_values(gradient.data, weight))
-        halves = (total[: size // 2], 0), (total[size // 2 :], size // 2 * 4)
-        taken = sum(checksums.of_values(each.data, 1.0, start)[0] for each, start in halves)
-        assert checksums.balance([*entries, (-taken, 0.0)])
+            plain += gradient * np.float32(weight)
+            own = sums.Sum.of("mean", rank, gradients.contribution(gradient, weight, 0, "mean"))
+            total.add(sums.Sum.decode("mean", members, *own.encode(0)), keep=False)
+        (kind,) = total.kinds()
+        assert np.array_equal(np.frombuffer(total.total(kind).payload, np.float32), plain)
+        assert records.digest(total.total(kind).payload) == total.digest_of(kind)
+
+
+@pytest.mark.parametrize("size", [1, 17, 30_001, 3_000_001])
+def test_rounding_in_stripes_is_never_taken_for_a_flip(tmp_path, monkeypatch, caplog, size):
+    chance = np.random.default_rng(size)
+
+    def given(step, *_):
+        scale = (1e-42, 1e-20, 1.0, 1e30)[step % 4]
+        values = chance.random(size, np.float32) * np.float32(scale)
+        return events.Contribute(step, chance.uniform(0.1, 9), values.tobytes(), root=b"alike")
+
+    async def play():
+        group = rig.Group(tmp_path)
+        workers = await group.found(6, striped_bytes=4)
+        for _ in range(4):
+            await group.train(workers)
+        for worker in workers:
+            worker.kill()
+
+    monkeypatch.setattr(
+        rig, "events", types.SimpleNamespace(**vars(events) | {"Contribute": given})
+    )
+    uvloop.run(play())
+    assert "cannot have given" not in caplog.text

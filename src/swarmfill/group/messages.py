@@ -113,8 +113,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """The hashes of the holders' totals. There is only one, unless a bit has flipped."""
     stuck: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)] = ()
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
-    checksums: dict[Count, tuple[float, float]] = {}
-    """By rank, the entry of each member that has done its share of the sum."""
+    checksums: dict[Count, Count] = {}
+    """By rank, that of each member that has done its share of the sum."""
     has_lost_streams: bool = False
     """As in `Headway`."""
 
@@ -256,6 +256,8 @@ class Lot(msgspec.Struct, frozen=True, array_like=True):
     contributors: bytes
     weights: tuple[float, ...]
     sizes: tuple[Count, ...]
+    digest: Digest = b""
+    """What the sum must hash to. Empty if one of its terms was found damaged."""
 
 
 class Remark(msgspec.Struct, frozen=True, array_like=True):
@@ -295,8 +297,6 @@ class Part(Message, frozen=True):
     """By rank."""
     timings: dict[Count, Timing] = {}
     """By rank, for the trainers that have given one."""
-    checksums: dict[Count, tuple[float, float]] = {}
-    """By rank, the entry of each gradient that is summed on this way."""
 
 
 class Offer(Message, frozen=True):

@@ -15,8 +15,9 @@ from swarmfill.bulk import blocks
 from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
-from swarmfill.group.allreduce import checksums, peaks
+from swarmfill.group.allreduce import peaks
 from swarmfill.group.leader.proposer import MAX_MEMBERS
+from swarmfill.group.log import records
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 
 T = TypeVar("T")
@@ -115,7 +116,7 @@ def _without_note(
     # A paused commit may send it again after the program has reused its memory.
     is_copy = reduction != "gather" and len(payload) >= events.STRIPED_BYTES
     values = cast(bytes, payload) if is_copy else shortage.patiently(payload.tobytes)
-    digest = b"" if reduction == "gather" else checksums.digest(values)
+    digest = b"" if reduction == "gather" else records.digest(values)
     return events.Contribute(step, weight, values, peak=peak, digest=digest)
 
 

@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
-from swarmfill.group.allreduce.checksums import Entry
 from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import Contribute
 from swarmfill.group.exchange import Exchange
@@ -47,7 +46,7 @@ class Headway(NamedTuple):
     """How long its link takes to send and to receive one update, or 0 while that is unknown."""
     stuck: tuple[str, ...] = ()
     """Those of the `clogged` whose streams used to work, and now carry nothing."""
-    checksum: Entry | None = None
+    checksum: int | None = None
     """Once it has done its share of the sum."""
     has_lost_streams: bool = False
     """The network has lost some, which a new plan would replace."""
@@ -195,7 +194,7 @@ class Attempts:
         if self.headway.summed and self.headway.rate and context.ranked:
             rates[context.topology.rank[me]] = self.headway.rate
         checksums = {rank: entry for each in below for rank, entry in each.checksums.items()}
-        if self.headway.checksum and context.ranked:
+        if self.headway.checksum is not None and context.ranked:
             checksums[context.topology.rank[me]] = self.headway.checksum
         digests = [summed.digest] if (summed := self.headway.summed) else []
         digests += (digest for each in below for digest in each.digests)
@@ -212,14 +211,16 @@ class Attempts:
             self.headway.has_lost_streams or any(each.has_lost_streams for each in below),
         )
 
-    def checksums(self) -> list[Entry]:
+    def checksums(self) -> list[int]:
         """For the leader: its own entry and every contributor's, or none while one is missing."""
         context, own = self._context, self.headway.checksum
         tallies = self.tallies(context.peers.table.values())
         known = {rank: entry for each in tallies for rank, entry in each.checksums.items()}
         ranks = int.from_bytes(self.plan.contributors, "little") if self.plan else 0
         others = [rank for rank in bits.ranks(ranks) if context.view.slots[rank] != context.me.name]
-        return [own, *(known[rank] for rank in others)] if own and known.keys() >= {*others} else []
+        if own is None or not known.keys() >= {*others}:
+            return []
+        return [own, *(known[rank] for rank in others)]
 
     def is_seconded(self) -> bool:
         """Whether another member holds the same total as this one."""

@@ -12,14 +12,13 @@ from collections.abc import Iterable
 import msgspec
 
 from swarmfill.errors import ProtocolError
-from swarmfill.group import bits
 from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum, peak_of
 from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute, Reduction
 from swarmfill.group.failure_detector import Peer
-from swarmfill.group.log.records import Payload
+from swarmfill.group.log.records import Payload, digest
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.messages import Kind, Part, Receipt, Remark, Timing
 
@@ -173,10 +172,8 @@ class Round:
         if peak >= _ROUNDING * weight * (collection.peak or math.inf) + _TRIFLE:
             return False
         if striped:
-            return checksums.balance(self.attempts.checksums())
-        total = collection.total()
-        given = (total.checksums.get(rank, (0.0, 0.0)) for rank in bits.ranks(total.kinds()[kind]))
-        return checksums.balance([*given, (-checksums.of_values(payload)[0], 0.0)])
+            return not checksums.total(self.attempts.checksums())
+        return digest(payload) == collection.total().digest_of(kind)
 
     def better_lift(self, kind: Kind | None) -> int | None:
         """For the leader: the view's next `lift`, if a mean would be inexact with the present."""

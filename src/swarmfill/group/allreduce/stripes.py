@@ -213,6 +213,9 @@ class Circuit:
             if not awaited:
                 (self.summed if self._in_place else self._sums.append)(stripe)
 
+    def is_fed(self, stripe: int) -> bool:
+        return not self._awaited[stripe]
+
     def summed(self, stripe: int) -> None:
         if parent := self._duties[stripe].parent:
             self._ships.append(Ship(stripe, parent))

@@ -1,4 +1,8 @@
-"""Partial reductions, each with the set of ranks that it holds."""
+"""Partial reductions, each with the set of ranks that it holds.
+
+No audit sees a bit that flips in a sum. So each is computed twice, and carries the hash of the
+result that was not kept. Its terms are compared with their own hashes in between.
+"""
 
 from __future__ import annotations
 
@@ -11,9 +15,8 @@ import msgspec
 from swarmfill import shortage
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
-from swarmfill.group.allreduce import checksums
 from swarmfill.group.events import STRIPED_BYTES, UNIT_BYTES, Contribute, Flaw, Reduction
-from swarmfill.group.log.records import Payload
+from swarmfill.group.log.records import Payload, digest
 from swarmfill.group.messages import Kind, Lot, Part, Timing
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 
@@ -36,6 +39,8 @@ class _Lot:
     """For a gather, each rank's bytes. For a mean, the one sum, under any key. Empty if flawed."""
     striped: bool = False
     """It has each rank's weight, and no values."""
+    digest: bytes = b""
+    """As in `Lot`."""
 
     def ordered(self) -> list[_Piece]:
         return [self.pieces[rank] for rank in sorted(self.pieces)]
@@ -64,7 +69,6 @@ class Sum:
         """How long the slowest contributor takes to hash its state."""
         self.notes: dict[int, bytes] = {}
         self.timings: dict[int, Timing] = {}
-        self.checksums: dict[int, checksums.Entry] = {}
 
     @classmethod
     def of(
@@ -82,15 +86,16 @@ class Sum:
         total.timings = {} if timing == Timing() else {rank: timing}
         striped = total._mean and len(payload) >= striped_bytes
         piece: Payload = b"" if striped else payload
-        if total._mean and piece:
-            entry = checksums.of_values(payload, contribution.weight)
-            total.checksums = {rank: checksums.vouched(entry, contribution)}
-            if contribution.weight != 1:
-                piece = _scaled(payload, contribution.weight)
+        is_added = total._mean and not (striped or flaw)
+        hashed = (contribution.digest or digest(piece)) if is_added else b""
+        if is_added and piece and contribution.weight != 1:
+            trial = digest(_scaled(payload, contribution.weight))
+            hashed = trial if digest(payload) == hashed else b""
+            piece = _scaled(payload, contribution.weight)
         length = contribution.length if flaw else len(payload)
         kind = Kind(contribution.root, length if total._mean else 0, flaw)
         pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
-        total._put(kind, _Lot(1 << rank, pieces, striped))
+        total._put(kind, _Lot(1 << rank, pieces, striped, hashed))
         return total
 
     @classmethod
@@ -106,7 +111,6 @@ class Sum:
         total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
         total.applied = bits.unpack(part.applied, size)
         total.notes, total.timings = dict(part.notes), dict(part.timings)
-        total.checksums = dict(part.checksums)
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
             raise ProtocolError("a part's sizes do not add up to its payload")
         for lot in part.lots:
@@ -120,7 +124,7 @@ class Sum:
             for rank, weight, length in zip(ranks, lot.weights, lot.sizes, strict=False):
                 pieces[rank] = _Piece(weight, memoryview(payload)[offset : offset + length])
                 offset += length
-            total._put(lot.kind, _Lot(contributors, pieces, striped))
+            total._put(lot.kind, _Lot(contributors, pieces, striped, lot.digest))
         return total
 
     def overlaps(self, other: Sum) -> bool:
@@ -137,14 +141,13 @@ class Sum:
             self.applied |= other.applied
             self.notes |= other.notes
             self.timings |= other.timings
-            self.checksums |= other.checksums
             self.hash_s = max(self.hash_s, other.hash_s)
             for kind, lot in other._lots.items():
                 pieces = {
                     rank: _Piece(weight, _frozen(data) if keep else data)
                     for rank, (weight, data) in lot.pieces.items()
                 }
-                self._put(kind, _Lot(lot.contributors, pieces, lot.striped))
+                self._put(kind, _Lot(lot.contributors, pieces, lot.striped, lot.digest))
 
     def encode(self, round: int) -> tuple[Part, Payload]:
         self.shed()
@@ -152,16 +155,11 @@ class Sum:
         for kind, lot in self._lots.items():
             pieces = lot.ordered()
             weights, sizes = tuple(p.weight for p in pieces), tuple(len(p.data) for p in pieces)
-            lots.append(Lot(kind, bits.pack(lot.contributors), weights, sizes))
+            lots.append(Lot(kind, bits.pack(lot.contributors), weights, sizes, lot.digest))
             data += (piece.data for piece in pieces)
         skipped, proven, applied = map(bits.pack, (self.skipped, self.proven, self.applied))
         part = Part(round, False, skipped, tuple(lots), proven, self.hash_s, applied)
-        part = msgspec.structs.replace(
-            part,
-            notes=dict(self.notes),
-            timings=dict(self.timings),
-            checksums=dict(self.checksums),
-        )
+        part = msgspec.structs.replace(part, notes=dict(self.notes), timings=dict(self.timings))
         return part, _joined(data)
 
     def kinds(self) -> dict[Kind, int]:
@@ -175,6 +173,10 @@ class Sum:
         sizes = () if self._mean else tuple(len(piece.data) for piece in pieces)
         weight = math.fsum(piece.weight for piece in pieces)
         return Total(weight, sizes, _joined([piece.data for piece in pieces]))
+
+    def digest_of(self, kind: Kind | None) -> bytes:
+        """What a mean's total must hash to. Empty if it is damaged, or its values are not here."""
+        return self._lots[kind].digest if kind else b""
 
     def shed(self) -> None:
         """Drops values until the rest fit one message: a gather's longest, or the rarest mean."""
@@ -214,6 +216,8 @@ class Sum:
         held.contributors |= lot.contributors
         if self._mean and not (kind.flaw or lot.striped):
             weights, data = zip(*held.pieces.values(), *lot.pieces.values(), strict=True)
+            trial = digest(_added(*map(_frozen, data)))
+            held.digest = trial if [*map(digest, data)] == [held.digest, lot.digest] else b""
             held.pieces = {0: _Piece(math.fsum(weights), _added(*data))}
         else:
             held.pieces |= lot.pieces

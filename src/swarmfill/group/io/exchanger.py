@@ -333,7 +333,7 @@ class Exchanger:
                 for stripe in stripes:
                     job.worked_bytes += duties[stripe].stop - duties[stripe].start
                     circuit.summed(stripe)
-                unchecked += () if job.in_place else stripes
+                unchecked += stripes
             if not adding and (stripes := circuit.sums(_SUMS_AT_ONCE)):
                 adding = beside(job.add, stripes)
             job.measure()

@@ -19,7 +19,7 @@ from swarmfill.group.events import VALUE_BITS, Contribute
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
-from swarmfill.group.log.records import Member
+from swarmfill.group.log.records import Member, digest
 from swarmfill.net.frames import allocate
 
 _FAR_S = 0.08
@@ -58,8 +58,7 @@ class SumJob:
             for name in duty.feeders:
                 self.places[stripe, name], size = size, size + duty.stop - duty.start
         self.staging = staging if size <= len(staging) <= 2 * size else allocate(size * 5 // 4 + 1)
-        longest = 0 if self.in_place else max(duty.stop - duty.start for duty in exchange.duties)
-        self._second = allocate(longest + 1)
+        self._second = allocate(exchange.duties[0].stop + 1)
         # Once only: making one waits for every page fault in it, and streams will cause many.
         terms = update if self.in_place else self.staging
         self._totals, self._terms = (_native.Memory([each], True) for each in (update, terms))
@@ -75,12 +74,12 @@ class SumJob:
         self.hasher, self.peak = xxhash.xxh3_128(), 0.0
         self.summed: Summed | None = None
         self._is_leader = exchange.plan.leader == exchange.me.name
-        self._given: checksums.Entry | None = None
-        self._added = self._hashed_bytes = 0
-        self._taken = 0.0
-        self._adds_left = sum(
-            not self.in_place and bool(duty.feeders or not duty.parent) for duty in exchange.duties
-        )
+        self._given: int | None = None
+        self._added = self._taken = self._hashed_bytes = 0
+        self._unmarked = {
+            stripe for stripe, duty in enumerate(exchange.duties) if duty.feeders or not duty.parent
+        }
+        """The stripes whose additions have yet to be marked."""
         self.told_at = 0.0
         self.meter = LinkMeter()
         self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
@@ -146,6 +145,8 @@ class SumJob:
         start, stop, parent, _, _ = self.exchange.duties[stripe]
         self.weights[stripe, sender] = weight
         self.circuit.landed(stripe, sender)
+        if self.in_place and sender != parent and self.circuit.is_fed(stripe):
+            self._unmarked.discard(stripe)
         self._awaited_bytes -= stop - start if sender == parent else 0
         return stop - start
 
@@ -183,25 +184,21 @@ class SumJob:
         return size_bytes
 
     @property
-    def checksum(self) -> checksums.Entry | None:
-        if not self._given or self._adds_left or (self._is_leader and not self.summed):
+    def checksum(self) -> int | None:
+        if self._given is None or self._unmarked or (self._is_leader and not self.summed):
             return None
-        return self._given[0] + self._added - self._taken, self._given[1]
+        return checksums.total([self._given, self._added, self._terms.marks(), -self._taken])
 
     def enter(self, own: Contribute | None) -> None:
-        if own is None:
-            self._given = 0.0, 0.0
-        elif self.in_place:
-            self._given = checksums.vouched(checksums.of_values(own.payload, own.weight), own)
-        else:
-            amount = self._hash_stripes(memoryview(own.payload), 0, len(self.update))
-            self._given = checksums.vouched((amount, 0.0), own)
+        """A gradient that has changed since its `commit` gets no marks to cancel its use."""
+        marks = self._mark(memoryview(own.payload), 0, len(self.update), own.weight) if own else 0
+        self._given = 0 if own and own.digest and digest(own.payload) != own.digest else marks
 
-    def _hash_stripes(self, rows: memoryview, start: int, stop: int) -> int:
-        """Those that end in this range."""
+    def _mark(self, whole: memoryview, start: int, stop: int, weight: float = 1.0) -> int:
+        """Of the stripes that end in this range."""
         return sum(
-            checksums.of_rows(rows[duty.start : duty.stop], stripe)
-            for stripe, duty in enumerate(self.exchange.duties)
+            _native.mark(whole[duty.start : duty.stop], duty.start, weight)
+            for duty in self.exchange.duties
             if start < duty.stop <= stop
         )
 
@@ -211,13 +208,13 @@ class SumJob:
             self._add_up(stripe, self.update[start:stop])
 
     def check(self, stripes: list[int]) -> None:
-        """Enters the hash of a second sum, so a fault in either leaves the entries unbalanced."""
+        """Marks a second sum, so a fault in either leaves the checksums unbalanced."""
         for stripe in stripes:
             start, stop = self.exchange.duties[stripe][:2]
             terms = self._add_up(stripe, again := self._second[: stop - start])
-            self._added += checksums.of_rows(again, stripe)
-            self._added -= sum(checksums.of_rows(rows, stripe) for rows, _ in terms)
-            self._adds_left -= 1
+            self._added += _native.mark(again, start, 1.0)
+            self._added -= sum(_native.mark(term, start, weight) for term, weight in terms)
+            self._unmarked.discard(stripe)
 
     def _add_up(self, stripe: int, out: memoryview) -> list[tuple[memoryview, float]]:
         """Returns the terms, with their weights."""
@@ -236,7 +233,4 @@ class SumJob:
         start, self._hashed_bytes = self._hashed_bytes, self._hashed_bytes + len(total)
         if self._is_leader:
             self.peak = max(self.peak, peak_of(total, self.exchange.reduction))
-            if self.in_place:
-                self._taken += checksums.of_values(total, start_bytes=start)[0]
-            else:
-                self._taken += self._hash_stripes(self.update, start, self._hashed_bytes)
+            self._taken += self._mark(self.update, start, self._hashed_bytes)

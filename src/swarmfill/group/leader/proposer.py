@@ -466,10 +466,11 @@ class Leader:
         total = round.collection.total()
         # One whose values were lost on the way counts as having given nothing.
         lost = total.kinds()[selection.kind] & ~selection.used if selection.kind else 0
-        weight, sizes, payload = total.total(selection.kind if selection.used else None, lost)
+        kind = selection.kind if selection.used else None
+        weight, sizes, payload = total.total(kind, lost)
         striped = selection.used and self._context.view.is_striped(selection.length)
         summed = round.attempts.headway.summed if striped else None
-        payload, hashed = summed or (payload, digest(payload))
+        payload, hashed = summed or (payload, total.digest_of(kind) or digest(payload))
         update = Update(
             contributors=bits.pack(selection.used),
             weight=weight,

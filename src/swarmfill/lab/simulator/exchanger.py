@@ -67,7 +67,7 @@ class Exchanger:
             rate = int(self._sidecar.host.gbps * 1e9 / 8)
             link_s = self._world.job.update_bytes / rate
             headway = Headway(len(job.values), clogged, job.summed, rate, 0.0, (link_s, link_s))
-            self._sidecar.on_headway(job.exchange, headway._replace(checksum=(0.0, 0.0)))
+            self._sidecar.on_headway(job.exchange, headway._replace(checksum=0))
 
     def receive(self, sender: str, tag: _Tag, stripe: int, values: list[float]) -> None:
         key = sender, tag[1].attempt[0], tag[1].continues is None
