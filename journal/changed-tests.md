@@ -126,3 +126,24 @@ A model that had not written these copies read both.
 | `test_turnover` | A large state is now walked in each step, where its walk had to be kept. | That is the cost of [a fix](bugs/late-replacement-doubles-memory.md), whose expected failure now passes. |
 | `test_streaming_joins` | Two expected failures are gone. If the joiner had to wait, only the flipped bit is compared. | It is stricter about refusals, and weaker about the state in the case that used to be excused. |
 | A roll between a device and a CPU | [The founder rests longer](flaky-tests.md). | No assertion changed. It tolerates a slower joiner. |
+
+## A last reading, at 2ccecce9
+
+A model that wrote none of these changes checked the first table against the tests. Its rows hold, with these notes.
+
+| test | verdict |
+| --- | --- |
+| `test_rates` | It patches nothing by default, its bounds are 2e-3, and it says who is held back. Its cases in lockstep stand beside free ones, or are newer tests. |
+| `transfer/test_peer_joiners` | It still accepted any share. Now two of three pairs must meet the old bound, with nothing patched, and the bound for every pair stays an expected failure of the open race. In 80 runs with delays the shares summed to 0.85 to 0.95, against 0.4. |
+| `test_streaming_joins` | A joiner that had to wait was compared in one bit. It must now come to hold the sound member's whole state. That passed with the founder's repair forced. |
+| `test_holder`, stable holders | Its excuse went with [the fix](bugs/fresh-replacement-is-held-for-good.md), so it is strict again. |
+| `test_revoking`, a paused standby | It stays weaker, for [the reason given](bugs/silent-worker-cannot-be-told.md). |
+| The drill `tie` | It still accepts either end. `worker/test_self_check` requires the pair's repair. |
+| A sync's processor time | Only a benchmark keeps the bound of 1.6 s, so no test would notice a slower sync. |
+| `test_limits`, the stand-in for `PyDLL` | It holds. It passes on keywords, and the assertion is the same. |
+| `test_stand_in` | It holds. The two new selections together are the old one, and an empty one fails. |
+| `Pair` in `tests/cli/handovers.py` | It holds. Its wrapper now returns what the real save does. |
+| `test_clean_up` (6a1d74b1) | It holds. One test gained a case. In the other, the staged draft of a pull is now marked as second-hand, and the assertion is the same. |
+| `known/test_states`, a wrong declaration | It is seeded, so its expected failure is now strict. That of seed 1500014832 is not, since a seed's story drifts. |
+
+That model wrote the changes in the second and third rows, and nobody else has read them.

@@ -12,6 +12,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.**
-`tests/ops/test_trust.py::test_an_expired_standby_is_not_cut_off_while_it_follows`
-showed that, until [expiry ceased to end any worker](expiry-ends-the-last-copies.md).
+**Test.** `tests/ops/test_trust.py::test_an_expired_member_trains_on_and_an_expired_standby_follows`. [Expiry has since ceased to end any worker](expiry-ends-the-last-copies.md).

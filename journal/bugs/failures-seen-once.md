@@ -11,4 +11,4 @@ Subject: Views. Rank 3. Open.
 | A stopped trainer [died of SIGHUP](../independent-check.md) as the shell that had started it ended. | The check's clients now have their own process sessions, and it has not recurred. Linux sends that signal to a newly orphaned process group with a stopped member, which fits, but that was not confirmed. |
 | In 1 of 560 tests with random delays, one of a pair stayed in `commit` after a handover. No log was kept. | It may have [missed the end](member-misses-the-end-of-a-handover.md). Twelve pairs with one trainer held up for 0.3 to 7 s at each step all ended well. |
 
-**Test.** None, since none can be reproduced.
+**Test.** None is marked, since none can be reproduced. The tests that met them still run unmarked, and a mark would only hide the next failure, whose output is what is missing.

@@ -8,4 +8,4 @@ Subject: Views. Rank 4. Open.
 
 **Tried.** A copy that never seals was no faster, so the cause is unknown. [The design entry](../cost-of-the-fixes.md) has the runs. The commits between have not been bisected.
 
-**Test.** None, since the gap is smaller than a shared machine's noise. `python benchmarks/join/joins.py --brief scenarios/far.json` shows it on an idle one.
+**Test.** None, since the gap is smaller than a shared machine's noise, and the simulator and the modelled links give the same times at both commits. `python benchmarks/join/joins.py --brief scenarios/far.json` shows it on an idle machine.

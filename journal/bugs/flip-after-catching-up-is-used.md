@@ -13,4 +13,6 @@ The usual step is now a maximum that fades by the time that passes, so quick ste
 of the last few steps lost, since a replay can be of any number. After one long step, a hash that is dear may
 wait for the gradient for about as long again.
 
-Test: `tests/worker/test_audits.py::test_a_replay_does_not_make_a_cheap_hash_run_ahead_of_the_gradient`.
+Hashing ahead and its test were deleted when [every step came to be audited](large-states-wrong-gradients-count.md).
+
+Test: `tests/worker/test_audits.py::test_a_large_states_flip_reaches_no_other_worker` checks that audit. It stages no replay.

@@ -16,4 +16,4 @@ choose. One that gets no turn saves beside `FILE` and touches nothing else.
 
 **Test.**
 `tests/checkpoint/test_writers.py::test_a_lock_on_the_folder_holds_nobody_up`,
-`tests/checkpoint/test_writers.py::test_a_writer_that_hangs_in_its_turn_costs_only_the_name`
+`tests/checkpoint/test_writers.py::test_a_writer_that_hangs_in_its_turn_costs_only_time`

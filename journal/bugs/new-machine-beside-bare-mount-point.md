@@ -13,4 +13,4 @@ on the volume are not harmed.
 
 **Fix.** The operator declares it. The job begins at step 0 only if the file `found` says `new`, and both guesses are gone.
 
-**Test.** `tests/cli/test_operations.py::test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to`
+**Test.** `tests/deploy/test_job.py::test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to`

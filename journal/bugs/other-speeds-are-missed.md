@@ -10,4 +10,5 @@ With a sampler, a joiner's [first batch also waits for its lease](join-waits-for
 
 **Tried.** The benchmarks' page links to what is known of each cause. Nothing has been tried since.
 
-**Test.** None. These are times of an idle machine with 32 cores, so only the benchmarks' commands show them.
+**Test.** `tests/known/test_speeds.py` times `Replica`'s step against plain PyTorch's. Its model is far smaller than the benchmark's, so fixed costs weigh more.
+The others need an idle machine with 32 cores, so only the benchmarks' commands show them. On modelled links, the donor of `straggler.json` that slows down costs only 0.03 to 0.07 s, so no seeded test shows that miss.

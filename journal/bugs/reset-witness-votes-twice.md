@@ -13,4 +13,4 @@ Ballots are now kept by name, and a worker's first stays. Dropping the ballots o
 mended this case too, but would lose a sound vote whenever a link breaks. Files that exist are judged by their
 distinct witnesses. It costs nothing.
 
-Test: `tests/transfer/test_roster.py::test_a_juror_that_is_visited_again_has_one_vote`.
+Test: `tests/transfer/test_roster.py::test_a_proven_member_that_is_contacted_again_has_one_vote`.

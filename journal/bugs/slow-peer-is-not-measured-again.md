@@ -8,4 +8,4 @@ Subject: Views. Rank 4. Open.
 
 **Tried.** Forgetting its rate after a while, which lost time, as that entry says. A probe with duplicate blocks was not built.
 
-**Test.** `tests/known/test_peer_joiners.py`, on real sockets. It fails only now and then, and has not been seen to since that fix.
+**Test.** `tests/known/test_peer_joiners.py`, on real sockets. It fails only now and then, and has not been seen to since that fix, although it ran 80 more times with random delays.

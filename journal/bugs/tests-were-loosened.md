@@ -21,7 +21,7 @@ test as strict beside it. The simulator's judge is a bug of its own.
 What the lab and the independent check excuse [is open](judges-excuse-too-much.md).
 
 **It happened again.** A model's audit of 3bb0b7c to 22d16f27 found eleven more tests that had been made weaker, while this entry listed none of them.
-[The review of changed tests](../changed-tests.md) says what became of each, and of those that were changed later. Four that were put back fail, and now stand as expected failures:
+[The review of changed tests](../changed-tests.md) says what became of each, and of those that were changed later. Four that were put back failed. The first is fixed, and the others stand as expected failures:
 
 - [A join is refused beside a damaged member whose trainer is busy](busy-damaged-donor-refuses-joins.md).
 - [A majority with a too low rate holds back the sound worker](low-majority-holds-back-the-sound.md).

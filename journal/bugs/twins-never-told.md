@@ -13,4 +13,4 @@ raises `CredentialsError`, however long that takes. Counting all drops with no u
 them lost, since a worker on a bad link would be blamed for a twin that it does not have.
 
 **Test.**
-`tests/group/test_service.py::test_of_two_workers_with_one_name_one_is_told_however_slowly_they_take_turns`
+`tests/group/test_service.py::test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take_turns`

@@ -16,4 +16,4 @@ folder, the metrics are on 7401, and a pull that hangs ends after six hours. The
 **Cost.** None.
 
 **Test.**
-`tests/cli/test_operations.py::test_the_shipped_job_is_not_restarted_for_another_model`
+`tests/deploy/test_job.py::test_the_shipped_job_is_not_restarted_for_another_model`

@@ -15,4 +15,4 @@ Earlier files are now looked for where the link leads.
 **Cost.** A file, `trained`, in the job's folder. See [the case that is left](new-machine-beside-bare-mount-point.md).
 
 **Test.**
-`tests/cli/test_operations.py::test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to`
+`tests/deploy/test_job.py::test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to`

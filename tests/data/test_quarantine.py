@@ -15,7 +15,7 @@ from swarmfill.data import shuffle, spans
 from swarmfill.data.lending import Lender, Report
 from swarmfill.group.events import IN_ORDER
 from swarmfill.net.authority import throwaway_run
-from tests.data.updates import pulled, restored, update
+from tests.data.updates import after_two_preemptions, pulled, restored, update
 
 
 class Leases:
@@ -486,14 +486,7 @@ def test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sampl
 
 
 def test_two_preemptions_in_a_group_of_three_cost_no_sample():
-    sampler, names, unlucky = Sampler(2000, 4, shuffle=False), ["a", "b", "c"], 1000
-    for step in range(1, 2000):
-        holders = [n for rank, n in enumerate(names) if unlucky in sampler.batch(rank, len(names))]
-        gone = {name: names.index(name) for name in holders if len(names) > 1}
-        ranks = tuple(rank for rank, name in enumerate(names) if name not in gone)
-        size, names = len(names), [name for name in names if name not in gone]
-        terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
-        sampler.advance(Update(step, tuple(names), 1, b"", **terms))
+    sampler = after_two_preemptions()
     assert (sampler.done, sampler.skipped, sampler.owed) == (True, 0, 4)
     sampler, seen = restored(sampler.state, Sampler(2000, 4, shuffle=False)), []
     while not sampler.done:

@@ -27,3 +27,16 @@ def restored(saved, sampler):
     capture = Tree({"data": saved}).capture()
     restoring.restore(Tree({"data": sampler.state}), restoring.Saved(capture.describe(), [], 0))
     return sampler
+
+
+def after_two_preemptions():
+    """A sampler at its end. Two of its three workers went while they held one batch."""
+    sampler, names, unlucky = Sampler(2000, 4, shuffle=False), ["a", "b", "c"], 1000
+    for step in range(1, 2000):
+        holders = [n for rank, n in enumerate(names) if unlucky in sampler.batch(rank, len(names))]
+        gone = {name: names.index(name) for name in holders if len(names) > 1}
+        ranks = tuple(rank for rank, name in enumerate(names) if name not in gone)
+        size, names = len(names), [name for name in names if name not in gone]
+        terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
+        sampler.advance(Update(step, tuple(names), 1, b"", **terms))
+    return sampler

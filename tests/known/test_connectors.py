@@ -13,9 +13,16 @@ from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.integrations.pairs import tell, told
 from tests.torch.integrations.pairs import together as together
-from tests.torch.integrations.programs import Averaged, Loop, Steps, fit, gated
+from tests.torch.integrations.programs import (
+    Averaged,
+    Clocked,
+    Loop,
+    Steps,
+    fit,
+    gated,
+    timed_loader,
+)
 from tests.torch.integrations.programs import group as group
-from tests.torch.integrations.tools import DATA
 from tests.torch.integrations.tools import alone as alone
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -55,20 +62,8 @@ def test_a_hook_may_need_an_unusual_name_before_the_first_save(group):
 
 @known("timing-loader-refused", ConfigError)
 def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
-    class Data:
-        waited_s = 0.0
-
-        def collate(self, rows):
-            return torch.utils.data.default_collate(rows)
-
-    class Timed(torch.utils.data.DataLoader):
-        def __iter__(self):
-            for batch in super().__iter__():
-                data.waited_s += 0.01
-                yield batch
-
-    data = Data()
-    assert fit(group(), loader=Timed(DATA, 2, collate_fn=data.collate)).seen
+    data = Clocked()
+    assert fit(group(), loader=timed_loader(data, data)).seen
 
 
 @known("own-count-in-a-folders-name")

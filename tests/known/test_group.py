@@ -5,6 +5,7 @@ import pytest
 from tests.lab.simulator import stripes
 from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
+    gap_s_if_the_leader_dies_in_a_hang,
     gaps_s,
     group,
     next_step,
@@ -30,15 +31,7 @@ def test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most():
 
 @known("Each fault is noticed only after its own silence.")
 def test_a_death_at_the_end_of_the_wait_for_a_hung_trainer_shares_its_gap():
-    world = group("aabbccd")
-    take_steps(world, 10)
-    next_step(world)
-    leader = view(world).proposer
-    world.pause(min(view(world).members.keys() - {leader}), 30, trainer_only=True)
-    world.timeline.run(2.3)
-    world.kill(leader, silent=True)
-    take_steps(world, 6)
-    assert max(gaps_s(world, 10)) < 3
+    assert gap_s_if_the_leader_dies_in_a_hang(after_s=2.3) < 3
 
 
 @known("It can reach no trainer that is awake.")

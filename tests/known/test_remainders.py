@@ -2,8 +2,7 @@
 
 import pytest
 
-from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, take_steps
+from tests.lab.simulator.nats import standby_that_missed_a_join
 from tests.transfer.conftest import rig as rig
 
 
@@ -13,12 +12,7 @@ def known(entry, raises=AssertionError):
 
 @known("hidden-worker-knows-no-member")
 def test_a_hidden_standby_finds_a_group_that_was_replaced_while_it_was_cut_off():
-    world = group("a")
-    standby = world.join(Host("spare", nat="lab"), standby=True)
-    world.timeline.run(2)
-    world.cut(["spare"], ["w0"])
-    world.join(Host("w1"))
-    take_steps(world, 10)
+    world, standby = standby_that_missed_a_join()
     world.leave("w0")
     world.timeline.run(2)
     world.settle()

@@ -59,7 +59,7 @@ def test_a_joiner_is_not_slowed_by_those_that_come_after_it():
     play(1500014832)
 
 
-@known("The first failure may be a flipped bit, so it pulls in parts once more.", strict=False)
+@known("The first failure may be a flipped bit, so it pulls in parts once more.")
 def test_a_wrong_declaration_of_parts_costs_only_one_more_pull(monkeypatch):
     refill = Refill(monkeypatch, 1, claim="", usual_shards=2, separable=False)
     said = listen(refill.world)

@@ -336,6 +336,19 @@ def test_a_save_lets_the_repair_begin_that_it_waits_for(lab, scheme):
     assert lab.results(started[-1]) == [lab.folder / "own"]
 
 
+def enter_a_pair(job, config):
+    return job.replica.join(config) if config.neighbors else job.replica.found(config, size=2)
+
+
+def reaches_its_fault(job, worker, name, folder):
+    """The fault comes at step 12. Worker a has none, and trains until the other has saved."""
+    while name == "a" or worker.step < 12:
+        job.step(worker)
+        if (folder / "saved").exists():
+            return False
+    return True
+
+
 def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
     job, name = Job(scheme, "plain"), config.credentials.name
     noticed, notice.WAIT_S = listen(), 0.1
@@ -356,12 +369,9 @@ def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
             time.sleep(0.02)
         os.kill(os.getpid(), signal.SIGTERM)
 
-    enter = job.replica.join if config.neighbors else functools.partial(job.replica.found, size=2)
-    with enter(config) as worker:
-        while name == "a" or worker.step < 12:
-            job.step(worker)
-            if (folder / "saved").exists():
-                return None
+    with enter_a_pair(job, config) as worker:
+        if not reaches_its_fault(job, worker, name, folder):
+            return None
         engine = worker.core._engine
         engine._pull, receive = refused, engine.sidecar.receive
         behind = [[events.Behind("it was paused", engine.life.run, ())]]
@@ -386,12 +396,9 @@ def repaired_as_the_group_stops(config, scheme, folder):
         while True:
             yield effects.Receive(None)
 
-    enter = job.replica.join if config.neighbors else functools.partial(job.replica.found, size=2)
-    with enter(config) as worker:
-        while name == "a" or worker.step < 12:
-            job.step(worker)
-            if (folder / "saved").exists():
-                return None
+    with enter_a_pair(job, config) as worker:
+        if not reaches_its_fault(job, worker, name, folder):
+            return None
         engine = worker.core._engine
         catch_up, engine.life._joining.catch_up = engine.life._joining.catch_up, never_admitted
         engine.sidecar.post(events.Behind("it was paused", engine.life.run, ()))

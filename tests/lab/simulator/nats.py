@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, hosts, view
+from tests.lab.simulator.staging import group, hosts, take_steps, view
 
 
 def labs(regions, rejects=False, **job):
@@ -35,3 +35,14 @@ def unheard_standby(**host):
     world.timeline.run(15)
     assert view(world).proposer != "w1" and spare.life.pulls == 1
     return world, spare
+
+
+def standby_that_missed_a_join():
+    """It is hidden, and is cut off from w0, the only member that it knows."""
+    world = group("a")
+    standby = world.join(Host("spare", nat="lab"), standby=True)
+    world.timeline.run(2)
+    world.cut(["spare"], ["w0"])
+    world.join(Host("w1"))
+    take_steps(world, 10)
+    return world, standby

@@ -178,3 +178,23 @@ def keeps_its_first_state(world):
     for step in sorted(payloads):
         states.append(model.applied(world.job, states[-1], payloads[step]))
     return all(each.state == states[each.step] for each in world.live())
+
+
+def gap_s_if_the_leader_dies_in_a_hang(after_s):
+    world = group("aabbccd")
+    take_steps(world, 10)
+    next_step(world)
+    leader = view(world).proposer
+    world.pause(min(view(world).members.keys() - {leader}), 30, trainer_only=True)
+    world.timeline.run(after_s)
+    world.kill(leader, silent=True)
+    take_steps(world, 6)
+    return max(gaps_s(world, 10))
+
+
+def left_to_a_hung_heir(after_s):
+    take_steps(world := group("aa"), 5)
+    world.pause("w1", 1000, trainer_only=True)
+    world.timeline.run(after_s)
+    world.leave("w0")
+    return world

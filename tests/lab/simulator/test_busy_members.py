@@ -7,6 +7,7 @@ from tests.lab.simulator.staging import (
     gaps_s,
     group,
     is_clean,
+    left_to_a_hung_heir,
     listen,
     next_step,
     take_steps,
@@ -53,10 +54,7 @@ def test_it_has_its_say_in_the_state_again_once_it_trains():
 
 
 def test_a_hung_heirs_steps_are_not_dropped_by_a_recovery():
-    take_steps(world := group("aa"), 5)
-    world.pause("w1", 1000, trainer_only=True)
-    world.timeline.run(15)
-    world.leave("w0")
+    world = left_to_a_hung_heir(after_s=15)
     world.timeline.run(3)
     step = view(world).step
     assert "has yet to apply" in str(world.recover(world.live()))

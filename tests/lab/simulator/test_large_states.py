@@ -173,6 +173,16 @@ def test_a_standby_that_hangs_through_the_audit_of_its_flip_is_heard_later(stabl
     world.settle()
 
 
+def assert_a_flip_is_left_out_after_the_proposers_death(world):
+    world.kill(view(world).proposer, silent=True)
+    next_step(world)
+    step = view(world).step
+    world.timeline.run(0.05)
+    flip_at(world, "w3", 0)
+    take_steps(world, 3)
+    assert "w3" not in contributors(world, step + 1)
+
+
 def test_a_new_proposer_that_has_just_caught_up_skips_no_audit(monkeypatch):
     world = group("aaaa")
     take_steps(world, 8)
@@ -181,13 +191,7 @@ def test_a_new_proposer_that_has_just_caught_up_skips_no_audit(monkeypatch):
     # A worker that has learned two steps at once has timed the last one so.
     instant = property(lambda _: 0.0, lambda *_: None)
     monkeypatch.setattr(Context, "last_step_s", instant, raising=False)
-    world.kill(view(world).proposer, silent=True)
-    next_step(world)
-    step = view(world).step
-    world.timeline.run(0.05)
-    flip_at(world, "w3", 0)
-    take_steps(world, 3)
-    assert "w3" not in contributors(world, step + 1)
+    assert_a_flip_is_left_out_after_the_proposers_death(world)
 
 
 def test_the_step_after_a_new_proposers_first_is_audited():
@@ -195,10 +199,4 @@ def test_the_step_after_a_new_proposers_first_is_audited():
     take_steps(world, 8)
     next_step(world)
     world.timeline.run(0.05)
-    world.kill(view(world).proposer, silent=True)
-    next_step(world)
-    step = view(world).step
-    world.timeline.run(0.05)
-    flip_at(world, "w3", 0)
-    take_steps(world, 3)
-    assert "w3" not in contributors(world, step + 1)
+    assert_a_flip_is_left_out_after_the_proposers_death(world)

@@ -11,6 +11,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.worker.life.state import LifeState
+from tests.lab.simulator.nats import standby_that_missed_a_join
 from tests.lab.simulator.staging import (
     flip,
     group,
@@ -92,12 +93,7 @@ def test_the_story_holds_with_its_rule_and_the_checker_objects_without(rule, mon
 
 @pytest.mark.parametrize("stranded", [True, False])
 def test_a_hidden_standby_needs_a_restart_only_if_every_member_that_it_knows_has_gone(stranded):
-    world = group("a")
-    standby = world.join(Host("spare", nat="lab"), standby=True)
-    world.timeline.run(2)
-    world.cut(["spare"], ["w0"])
-    world.join(Host("w1"))
-    take_steps(world, 10)
+    world, standby = standby_that_missed_a_join()
     if stranded:
         world.leave("w0")
     world.timeline.run(2)

@@ -4,9 +4,9 @@ import pytest
 
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
+    gap_s_if_the_leader_dies_in_a_hang,
     gaps_s,
     group,
-    next_step,
     run_briskly_until,
     take_steps,
     view,
@@ -35,12 +35,4 @@ def test_a_newcomer_does_not_get_a_busy_majority_dropped():
 
 
 def test_the_leaders_death_does_not_lengthen_the_wait_for_a_hung_trainer():
-    world = group("aabbccd")
-    take_steps(world, 10)
-    next_step(world)
-    leader = view(world).proposer
-    world.pause(min(view(world).members.keys() - {leader}), 30, trainer_only=True)
-    world.timeline.run(0.3)
-    world.kill(leader, silent=True)
-    take_steps(world, 6)
-    assert max(gaps_s(world, 10)) < 3
+    assert gap_s_if_the_leader_dies_in_a_hang(after_s=0.3) < 3

@@ -10,6 +10,7 @@ from tests.lab.simulator.staging import (
     flip_at,
     group,
     is_clean,
+    left_to_a_hung_heir,
     listen,
     slow_step,
     take_steps,
@@ -42,10 +43,7 @@ def test_and_for_a_hung_worker_to_which_the_run_was_left(after_s, pulls):
 
 
 def test_but_not_for_ever():
-    take_steps(world := group("aa"), 5)
-    world.pause("w1", 1000, trainer_only=True)
-    world.timeline.run(6)
-    world.leave("w0")
+    world = left_to_a_hung_heir(after_s=6)
     world.timeline.run(2)
     joiner = world.join(Host("w0"), ("w1",))
     world.timeline.run(590)

@@ -187,3 +187,22 @@ def with_weights_by_hooks(loop, then=lambda: None):
     loop.accelerator.register_save_state_pre_hook(save)
     loop.accelerator.register_load_state_pre_hook(load)
     return loop
+
+
+class Clocked:
+    waited_s = 0.0
+
+    def collate(self, rows):
+        return torch.utils.data.default_collate(rows)
+
+
+def timed_loader(data, clock):
+    """It counts its waits in `clock`, and `data` collates."""
+
+    class Timed(torch.utils.data.DataLoader):
+        def __iter__(self):
+            for batch in super().__iter__():
+                clock.waited_s += 0.01
+                yield batch
+
+    return Timed(DATA, 2, collate_fn=data.collate)

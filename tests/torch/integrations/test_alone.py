@@ -26,6 +26,7 @@ from swarmfill.torch.integrations import folders, in_place, passing, stages
 from tests.torch import job
 from tests.torch.integrations.programs import (
     Averaged,
+    Clocked,
     Judged,
     Loop,
     Steps,
@@ -38,6 +39,7 @@ from tests.torch.integrations.programs import (
     numbering,
     saves,
     saving_with,
+    timed_loader,
     write_beside,
 )
 from tests.torch.integrations.programs import group as group
@@ -583,25 +585,11 @@ def test_a_loader_that_only_reads_its_collator_trains(group, collate):
 
 def test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run(group):
     """Nothing tells the clock from a count that changes later batches. Elsewhere it may be kept."""
-
-    class Data:
-        waited_s = 0.0
-
-        def collate(self, rows):
-            return torch.utils.data.default_collate(rows)
-
-    class Timed(torch.utils.data.DataLoader):
-        def __iter__(self):
-            for batch in super().__iter__():
-                clock.waited_s += 0.01
-                yield batch
-
-    clock = data = Data()
+    data = Clocked()
     with pytest.raises(ConfigError, match=r"Timed.*Nothing was started"):
-        fit(own := group(), loader=Timed(DATA, 2, collate_fn=data.collate))
+        fit(own := group(), loader=timed_loader(data, data))
     assert not own.began
-    clock = Data()
-    assert_near(*(fit(g, loader=Timed(DATA, 2, collate_fn=data.collate)) for g in (group(), None)))
+    assert_near(*(fit(g, loader=timed_loader(data, Clocked())) for g in (group(), None)))
 
 
 def test_a_loader_that_changes_its_collator_from_outside_is_refused(group):

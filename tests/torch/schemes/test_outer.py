@@ -74,16 +74,19 @@ def test_a_run_of_028297a_goes_on_with_its_momentum():
         assert rounds.training._outer.param_groups[0]["momentum"] == 0.9
 
 
+def quantizing(model, optimizer, streams, parts):
+    if streams:
+        return StreamingDiLoCo(model, optimizer, inner_steps=4, parts=parts)
+    return Replica(model, optimizer, compression=Quantized(4))
+
+
 @pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])
 @pytest.mark.parametrize("tied", [False, True], ids=["alone", "tied"])
 def test_the_row_for_padding_moves_only_if_it_is_trained(configs, streams, tied):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(3, 1), nn.Embedding(9, 48, padding_idx=4))
     optimizer, table = torch.optim.AdamW(model.parameters(), 0.01), model[1].weight
-    if streams:
-        replica = StreamingDiLoCo(model, optimizer, inner_steps=4, parts=2)
-    else:
-        replica = Replica(model, optimizer, compression=Quantized(4))
+    replica = quantizing(model, optimizer, streams, parts=2)
     with replica.found(configs[0]) as worker:
         while worker.step < 20:
             (model[1](torch.arange(9)).sin().sum() + tied * table.sum()).backward()
@@ -96,10 +99,7 @@ def test_the_row_for_padding_moves_only_if_it_is_trained(configs, streams, tied)
 def test_one_tables_trained_row_for_padding_does_not_move_anothers(configs, streams):
     model = nn.Sequential(*(nn.Embedding(9, 48, padding_idx=4) for _ in "ab"))
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
-    if streams:
-        replica = StreamingDiLoCo(model, optimizer, inner_steps=4, parts=1)
-    else:
-        replica = Replica(model, optimizer, compression=Quantized(4))
+    replica = quantizing(model, optimizer, streams, parts=1)
     with replica.found(configs[0]) as worker:
         while worker.step < 20:
             (model[0].weight.sum() + model[1](torch.arange(9)).sin().sum()).backward()

@@ -525,15 +525,23 @@ def test_a_loaders_process_keeps_no_copy_of_the_synced_weights(configs):
     assert child_has_them()
 
 
+def trainer_of(scheme):
+    trainer = Trainer()
+    trainer.replica = scheme(trainer.model, trainer.optimizer, inner_steps=6)
+    return trainer
+
+
+def status_of(address, asker):
+    keys = Credentials.load(asker.credentials)
+    return asyncio.run(wire.ask(address, keys, wire.AskStatus(), wire.Status))
+
+
 @pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
 def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
-    founder, hung = Trainer(), Trainer()
-    for each in (founder, hung):
-        each.replica = scheme(each.model, each.optimizer, inner_steps=6)
+    founder, hung = trainer_of(scheme), trainer_of(scheme)
 
     def lagging():
-        keys = Credentials.load(configs[2].credentials)
-        seen = asyncio.run(wire.ask(configs[0].listen, keys, wire.AskStatus(), wire.Status))
+        seen = status_of(configs[0].listen, configs[2])
         return [each.name for each in seen.group.members if each.lagging]
 
     with Run() as run:
@@ -546,13 +554,10 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
 
 @pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
 def test_a_standbys_metric_counts_a_hung_trainer_as_lagging(configs, scheme):
-    hung, spare = Trainer(), Trainer()
-    for each in (hung, spare):
-        each.replica = scheme(each.model, each.optimizer, inner_steps=6)
+    hung, spare = trainer_of(scheme), trainer_of(scheme)
 
     def lagging():
-        keys = Credentials.load(configs[2].credentials)
-        seen = asyncio.run(wire.ask(standby.core.address, keys, wire.AskStatus(), wire.Status))
+        seen = status_of(standby.core.address, configs[2])
         (family,) = (each for each in metrics.families(seen) if each.name.endswith("_lagging"))
         return family.samples[0].value
 

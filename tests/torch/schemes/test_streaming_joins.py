@@ -17,7 +17,7 @@ from swarmfill.transfer.serve import pool
 from swarmfill.transfer.store import HostStore
 from swarmfill.worker.saving import backup
 from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
-from tests.torch.support import bits
+from tests.torch.support import bits, replicated
 
 PARTS = 6
 
@@ -108,7 +108,11 @@ def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs, capl
         with third.replica.join(configs[2]):
             has_joined.set()
             assert not third.part(3).view(torch.int16)[1, 70_000] & 0x4000
-            if not committing.result():
+            if committing.result():
+                wait_for(
+                    lambda: replicated(second.replica.state) == replicated(third.replica.state)
+                )
+            else:
                 assert_equal_states(second, third)
 
 
