@@ -15,7 +15,7 @@ class Run:
 
     def __init__(self, parts, dealt):
         self.memory, self.parts, self.dealt = Memory.of(parts), parts, dealt
-        self.histories, self.steps = {}, {}
+        self.histories, self.steps, self.norms, self.digest = {}, {}, {}, (0, False)
 
     def rounds(self, count, workers, absent=()):
         """Gives those whose offers all counted in full in the last round, and those with any."""
@@ -24,7 +24,9 @@ class Run:
 
     def sync(self, part, workers, absent):
         for name, (rate, _) in workers.items():
-            self.histories.setdefault(name, History()).rate = rate
+            history = self.histories.setdefault(name, History())
+            for norm in self.norms.get(name, [1.0]) * (ROUND // self.parts):
+                history.stepped(norm, rate, *self.digest)
             unsent = self.steps.get(name, [0] * self.parts)
             self.steps[name] = [each + ROUND // self.parts for each in unsent]
         for _ in range(10):
@@ -124,3 +126,35 @@ def test_wild_workers_that_come_after_all_others_have_gone_are_held(
     run.memory = run.memory.among(())
     assert not run.rounds(10, wild)[1]
     assert run.rounds(10, {"z": (0.5, 100)})[0] == {"z"}
+
+
+@pytest.mark.parametrize("name", ["e", "x"], ids=["an old worker", "a joiner"])
+def test_bad_data_does_not_pass_for_a_new_optimizer(run, name):
+    workers = dict.fromkeys("abcd", (0.5, 1.0)) | {name: (0.5, 100)}
+    run.norms[name] = [100.0]
+    assert run.rounds(10, workers)[1] == {*"abcd"}
+    run.norms[name] = [1.0]
+    assert run.rounds(4, workers)[0] == workers.keys()
+
+
+def test_a_new_optimizer_may_make_its_own_later_gradients_large(run):
+    workers = dict.fromkeys("abcde", (0.5, 1.0)) | {"x": (0.5, 100)}
+    run.rounds(1, workers)
+    run.norms["x"] = [100.0]
+    assert run.rounds(8, workers)[0] == workers.keys()
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_digest_vouches_for_a_replacements_first_rate_only_if_it_covers_it(run, is_whole):
+    run.digest = 7, is_whole
+    run.rounds(1, dict.fromkeys("abcde", (0.5, 1.0)))
+    run.rounds(1, {"x": (50, 100)}, absent="abcde")
+    assert bool(run.rounds(10, {"x": (50, 100)})[1]) == is_whole
+
+
+def test_nor_for_a_rate_that_had_left_the_runs_before_the_others_went(run):
+    run.digest, sound = (7, False), dict.fromkeys("abcde", (0.5, 1.0))
+    run.rounds(1, sound)
+    run.rounds(4, sound | {"e": (50, 100)})
+    run.rounds(1, {"e": (50, 100)}, absent="abcd")
+    assert not run.rounds(10, {"e": (50, 100)})[1]

@@ -17,6 +17,7 @@ import functools
 import logging
 import math
 import statistics
+from collections import deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -31,6 +32,7 @@ FACTOR = 8
 """An offer may be so many times the median. The journal has what sound and wild ones reach."""
 LIKE_RATE = 3
 """A rate up to so many times the run's passes for the run's."""
+_RECENT_STEPS = 32
 
 _Medians = tuple[Callable[[int, float], float], Callable[[int], float], Callable[[int], float]]
 
@@ -69,6 +71,10 @@ class Claim(NamedTuple):
     """Its learning rate, or 0 if its optimizer takes no larger steps when it is new."""
     schedule: int = 0
     """A digest of its schedulers and their first rates, or 0."""
+    gradient: int = 0
+    """The `_level` of its largest recent gradient."""
+    least_gradient: int = 0
+    """That of its smallest since it entered or was held back, and so had the group's weights."""
 
 
 class Standing(NamedTuple):
@@ -116,6 +122,7 @@ class Peak(NamedTuple):
     rate_then: float = 0.0
     rate_now: float = 0.0
     schedule: int = 0
+    gradient: int = 0
 
     def after(self, median: Offered, claims: Sequence[Claim]) -> Peak:
         """Takes in a sync's sound offers."""
@@ -123,7 +130,8 @@ class Peak(NamedTuple):
         if not rate:
             return self
         peak = Peak(median, rate) if median > self.median else self
-        return peak._replace(rate_now=rate, schedule=schedule)
+        gradient = statistics.median_low(each.gradient for each in claims)
+        return peak._replace(rate_now=rate, schedule=schedule, gradient=gradient)
 
     def following(self, claims: Collection[Claim]) -> Peak:
         """If no sound offer tells the run's rate, a worker with the run's schedule does."""
@@ -131,7 +139,9 @@ class Peak(NamedTuple):
         return self._replace(rate_now=max([self.rate_now, *rates]))
 
     def excuses(self, claim: Claim) -> bool:
-        return 0 < claim.rate <= LIKE_RATE * self.rate_now
+        """Bad data makes even the first gradients large, which a new optimizer does not."""
+        is_steep = self.gradient and claim.least_gradient - self.gradient >= FACTOR.bit_length()
+        return 0 < claim.rate <= LIKE_RATE * self.rate_now and not is_steep
 
     @property
     def today(self) -> Offered:
@@ -518,6 +528,11 @@ def _median(sizes: list[float]) -> float:
     return statistics.median_low(sizes) if sizes else math.inf
 
 
+def _level(norm: float) -> int:
+    """A binary logarithm that takes one byte of a note. It is 0 if there was no gradient."""
+    return min(max(math.frexp(norm)[1] + 64, 1), 127) if 0 < norm < math.inf else 0
+
+
 class History:
     """One worker's own offers, from which it makes its claims. It is not replicated."""
 
@@ -525,11 +540,30 @@ class History:
         self.life = life
         self.rate, self.schedule = 0.0, 0
         """See `Claim`."""
+        self._gradient = self._least_gradient = 0
+        self._gradients: deque[int] = deque(maxlen=_RECENT_STEPS)
+        self._rates: deque[float] = deque(maxlen=_RECENT_STEPS)
+        self._recent_rate = self._least_rate = math.inf
+        """Its lowest lately, and since a sound trainer last told the run's."""
+        self._runs_rate = 0.0
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
         self._clipped: set[int] = set()
         """The parts whose latest offers were clipped."""
         self._strikes = 0
+
+    def stepped(self, norm: float, rate: float, schedule: int, is_whole: bool) -> None:
+        """Unless the digest `is_whole`, a rate may differ from the run's in spite of it. It then
+        holds only for a rate that has risen from the run's."""
+        if level := _level(norm):
+            self._gradients.append(level)
+            self._gradient = max(self._gradients)
+            self._least_gradient = min(self._least_gradient or level, level)
+        if rate:
+            self._rates.append(rate)
+            self._recent_rate, self._least_rate = min(self._rates), min(self._least_rate, rate)
+        holds = is_whole or self._least_rate <= LIKE_RATE * self._runs_rate
+        self.rate, self.schedule = rate, schedule if holds else 0
 
     def claim(self, part: int, offer: Offered | None, mark: float = 0.0) -> Claim:
         """`mark` is the largest on the offer's batches."""
@@ -538,7 +572,12 @@ class History:
         largest = max(self._latest.values(), default=Offered())
         vouched = max(FACTOR * mark, self._vouched.get(part, 0.0))
         return Claim(
-            offer, False, largest, vouched, life=self.life, rate=self.rate, schedule=self.schedule
+            *(offer, False, largest, vouched),
+            life=self.life,
+            rate=self.rate,
+            schedule=self.schedule,
+            gradient=self._gradient,
+            least_gradient=self._least_gradient,
         )
 
     def counted(self, part: int, size: float, vouched: bool) -> None:
@@ -552,6 +591,7 @@ class History:
     def forget_spike(self, screening: Screening, name: str, part: int) -> None:
         """For a round, the sizes of a passing fault would excuse another worker's."""
         standing = screening.memory.standings.get(name, Standing())
+        self._note_evidence(screening, name)
         if standing.proven and name in screening.held and not standing.faulty:
             self._latest, self._vouched = {}, {}
         if screening.put_off:
@@ -561,6 +601,14 @@ class History:
         elif standing.proven and part not in self._clipped:
             self._clipped.add(part)
             self._latest.pop(part, None)
+
+    def _note_evidence(self, screening: Screening, name: str) -> None:
+        """Rates and gradients that were like the group's long ago excuse nothing."""
+        self._runs_rate = screening.memory.peak.rate_now
+        if not all(each.in_doubt for each in screening.memory.standings.values()):
+            self._least_rate = self._recent_rate
+        if name in screening.named:
+            self._least_gradient = self._gradient
 
     def renews_optimizer(self, screening: Screening, name: str) -> bool:
         """Whether to reset the inner optimizer: at the 1st, 2nd, 4th... outsized offer in a row.

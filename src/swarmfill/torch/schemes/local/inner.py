@@ -139,14 +139,15 @@ class Inner:
         """Of the last step, before any clipping."""
         return self._norm
 
-    def adaptive_rate(self) -> tuple[float, int]:
+    def adaptive_rate(self) -> tuple[float, int, bool]:
         """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum.
 
-        With it comes the tag of their schedules.
+        With it comes the tag of their schedules, and whether that covers every rate.
         """
         rates = [rate for rate in self._rates if 0 < rate < math.inf]
         adapts = rates and any(each.adapts for each in self._own)
-        return statistics.geometric_mean(rates) if adapts else 0.0, self._tag
+        is_whole = self._schedules.covered >= len(self._own)
+        return statistics.geometric_mean(rates) if adapts else 0.0, self._tag, is_whole
 
     def had_gradient(self) -> bool:
         """Whether the last step's was not all zeros."""

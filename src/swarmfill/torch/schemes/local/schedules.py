@@ -68,6 +68,9 @@ class Schedules:
         """For another worker's `load`."""
         kinds = [[type(each).__name__ for each in stepping.phases(one)] for one in schedulers]
         self._print = xxhash.xxh3_128_digest(own) if (own := _packed(kinds, *self._first)) else b""
+        held = {id(getattr(each, "optimizer", None)) for each in schedulers}
+        self.covered = 0 if any(map(_has_function, schedulers)) else len(held)
+        """How many optimizers' rates follow from the `tag` alone."""
 
     def tag(self) -> int:
         """Equal for equal schedules. It cannot cover a function of the program's, so it is 0 if one
@@ -141,6 +144,11 @@ class Schedules:
             for key, value in settings.items():
                 old = group.get(key)
                 group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
+
+
+def _has_function(scheduler: LRScheduler) -> bool:
+    own = (getattr(each, "__dict__", {}) for each in stepping.phases(scheduler))
+    return any("lr_lambdas" in each or any(map(callable, each.values())) for each in own)
 
 
 def _steps_of(scheduler: LRScheduler, default: int) -> int:

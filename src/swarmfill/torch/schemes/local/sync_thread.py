@@ -98,8 +98,8 @@ class SyncThread(ABC):
             self._changed.notify_all()
         self._thread.join()
 
-    def tell_rate(self, rate: float, schedule: int) -> None:
-        self._history.rate, self._history.schedule = rate, schedule
+    def tell_step(self, norm: float, rate: float, schedule: int, is_whole: bool) -> None:
+        self._history.stepped(norm, rate, schedule, is_whole)
 
     def require_running(self) -> None:
         """Raises whatever has ended the thread."""

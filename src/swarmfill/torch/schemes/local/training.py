@@ -267,7 +267,7 @@ class LocalTraining(Scheme, Generic[S]):
         used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
         core._engine.meter.optimized(time.monotonic() - began)
         assert self._sync_thread
-        self._sync_thread.tell_rate(*inner.adaptive_rate())
+        self._sync_thread.tell_step(inner.gradient_norm(), *inner.adaptive_rate())
         if not used:
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
