@@ -147,3 +147,5 @@ A model that wrote none of these changes checked the first table against the tes
 | `known/test_states`, a wrong declaration | It is seeded, so its expected failure is now strict. That of seed 1500014832 is not, since a seed's story drifts. |
 
 That model wrote the changes in the second and third rows, and nobody else has read them.
+
+Rows 6 and 11 of the loosened tests rest on their first verdicts, and were not read again.

@@ -46,3 +46,7 @@ With the waits for a root and for a second witness ten times as long, all 16 kep
 | 5722e5bd | 2700000000 | 7,000 | 1 |
 
 The four had three causes, and the last was fixed in 397050f0.
+
+## 50,000 seeds on one commit
+
+At 2ccecce9, [four failed](bugs/fresh-seeds-fail.md) of the 50,000 from 28000000. The judge excused at most 2,929, or 5.9%. In the order of the table above, its reasons came up 1,731, 858, 165, 161 and 14 times.

@@ -193,7 +193,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
-| 2 | [A flip in a float32 sum that passes for rounding is applied by every worker](slight-flip-in-a-sum-is-applied.md) | Open |
+| 2 | [A flip in a float32 sum that passed for rounding was applied by every worker](slight-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
 | 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
@@ -210,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
+| 2 | [A promotion keeps stale seeded values that share memory with a changed one](promotion-keeps-a-stale-view.md) | Open |
 | 2 | [A repair keeps the statistics that the flipped weight has ruined](repair-keeps-ruined-statistics.md) | Fixed |
 | 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
@@ -228,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A swap of a few frozen rows, or of weights on a GPU, could reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
+| 2 | [In about one simulated run in 12,000, flipped bits and other faults defeat the audit](fresh-seeds-fail.md) | Open |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
 | 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |
@@ -283,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
+| 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Fixed |
@@ -559,6 +562,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A pull that spanned a recovery or a handover saved nothing](pull-across-a-recovery-fails.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
+| 4 | [A save that goes beside the checkpoint keeps the alert for old checkpoints quiet](save-beside-quiets-the-alert.md) | Open |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
 | 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |
@@ -647,6 +651,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
+| 2 | [A lone replacement with 100 times the rate passed for having the run's schedule](mistyped-rate-has-the-runs-digest.md) | Fixed |
 | 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Limit |
 | 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
 | 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Limit |
@@ -693,6 +698,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A worker that was held back still moved a quiet part more than all the others](weights-move-too-far-beside-a-held-worker.md) | Fixed |
 | 2 | [A worker that was left alone was its own median](lone-survivor-is-not-screened.md) | Fixed |
 | 2 | [A worker whose gradients were wild at the group's rate was not held back](wild-gradients-pass.md) | Fixed |
+| 2 | [A worker with bad data was excused as having a new optimizer](bad-data-passes-for-a-new-optimizer.md) | Fixed |
 | 2 | [A worker with the same program was refused when its schedule restarted](same-program-refused-at-schedules-restart.md) | Fixed |
 | 2 | [A write that was undone made a second `found` train a round twice](evaluation-before-founding-again-repeats-samples.md) | Fixed |
 | 2 | [A wrong rate passed in a parameter group that did not have the highest](wrong-rate-in-a-lower-group.md) | Fixed |
@@ -833,6 +839,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A restore into a portable optimizer dropped settings in silence](portable-restore-drops-settings.md) | Fixed |
 | 4 | [A sound streaming worker was named as held back](sound-worker-is-named-as-held-back.md) | Fixed |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
+| 4 | [A streaming worker that is paused near the end may report a later last step](paused-worker-ends-at-another-step.md) | Open |
 | 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Limit |
 | 4 | [A weight that a mask holds still gets its neighbors' rounding noise](masked-weights-get-noise.md) | Open |
 | 4 | [A write through `.data` that every worker makes may never raise](data-write-on-every-worker-is-not-refused.md) | Limit |

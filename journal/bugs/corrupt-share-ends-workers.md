@@ -8,4 +8,6 @@ Subject: Training. Rank 3. Open.
 
 **Cause.** To see whether the storage answers, the loader reads four whole batches, the same at each try. 93% of those hold a bad sample, so the storage passes for away. Reading single samples has not been tried.
 
+**Built, and left out.** A fix in the loader passed the loader's tests. It had no independent test, and a mistake there would skip sound samples in an outage, which is worse than this bug.
+
 **Test.** `tests/known/test_outages.py`

@@ -1,6 +1,6 @@
-# A flip in a float32 sum that passes for rounding is applied by every worker
+# A flip in a float32 sum that passed for rounding was applied by every worker
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** a model's reading of [the sums' checksums](small-flip-in-a-sum-is-applied.md), whose entry gives the sizes.
 
@@ -19,6 +19,8 @@ It was not kept, because of the memory. An owner keeps a term for each member th
 
 A flip in the program's own memory, before it calls `commit`, has the same effect. It cannot be told from a gradient of other data.
 
-**Left to try.** Keep the terms and add twice wherever they fit in memory, or add each arriving term to two totals.
+**Fix.** Each addition is done twice and compared, and terms and results are hashed where they are made and where they are used. No term is kept. This replaces the linear checksum and its slack.
 
-**Test.** A case of `tests/group/test_flipped_sums.py::test_a_sum_that_its_gradients_cannot_have_given_is_left_out`.
+**Cost.** The group's protocol is now version 13. The time that this adds to a float32 sum was not measured.
+
+**Test.** `tests/group/test_flipped_sums.py`
