@@ -170,4 +170,5 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [What was deleted, and what the source grew to](size.md)
 - [The field's usual words](vocabulary.md)
 - [The review of changed tests](changed-tests.md)
+- [The verdicts on leads](leads.md)
 - [Pulls from members that cannot be dialled](call-backs.md)

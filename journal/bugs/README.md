@@ -285,7 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
-| 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
+| 3 | [Sound standbys all stop after their only trainer's bit has flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Open |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Fixed |
@@ -430,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Limit |
 | 2 | [A second restore kept a restarted run from its file](second-restore-loses-the-file.md) | Fixed |
 | 2 | [A standby could still replace a member's seeded state](standby-replaces-seeded-state-again.md) | Fixed |
+| 2 | [A standby saves its disputed copy over the checkpoint](disputed-standby-saves-over-the-checkpoint.md) | Open |
 | 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |

@@ -1,6 +1,6 @@
-# Sound standbys all stopped after their only trainer's bit had flipped
+# Sound standbys all stop after their only trainer's bit has flipped
 
-Subject: States. Rank 3. Fixed.
+Subject: States. Rank 3. Open.
 
 **Found by** an independent test of [the fix for disputed heirs](run-is-left-to-a-disputed-member.md), by a model. That fix caused it.
 
@@ -8,9 +8,8 @@ Subject: States. Rank 3. Fixed.
 
 **Cause.** A disputed heir never asked whether anybody agreed with it, and the leader chose the heir without regard to disputes.
 
-**Fix.** The heir asks every worker whose copy an audit has matched for its root. Separate flips do not agree, so an equal root ends the dispute. The leader prefers a proven member whose copy is not disputed.
-A disputed heir's word counts for no pull, though its copy is published for a moment after each update that it replays.
+Each leaves a rescue file. 22d16f27 went on, but it also went on from a standby's own flip, which is worse.
 
-**Cost.** A heir with no such second stops 5 s and three hashes later than before. A standby that is further behind than that is not heard. Joins and steps are unchanged.
+**Tried, and undone.** In 31026a00 the heir asked the others for their roots, and an equal one ended the dispute. The test below passed, but a flipped heir beside a sound standby stopped the group, and a story of the sole proven member failed.
 
-**Tests.** The last three in `tests/lab/simulator/test_disputed_heirs.py`
+**Test.** `tests/lab/simulator/test_disputed_heirs.py::test_two_standbys_that_agree_keep_the_run_against_a_trainers_flip`

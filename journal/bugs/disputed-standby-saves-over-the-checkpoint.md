@@ -1,6 +1,6 @@
-# A standby saved its disputed copy over the checkpoint
+# A standby saves its disputed copy over the checkpoint
 
-Subject: Checkpoints. Rank 2. Fixed.
+Subject: Operators. Rank 2. Open.
 
 **Found by** an independent test, by a model.
 
@@ -8,8 +8,10 @@ Subject: Checkpoints. Rank 2. Fixed.
 
 **Cause.** `pull` and `recover` asked whether a copy was disputed, and a worker's own save did not.
 
-**Fix.** Such a save goes beside the checkpoint, is marked as doubted, and says why.
+The good checkpoint stays as the earlier file.
 
-**Cost.** If it was the trainer's bit that had flipped, the right copy is the one beside the checkpoint.
+**Tried, and undone.** In 31026a00 every save of such a copy went beside its path. That took in rescue files, whose test failed.
+
+**Left to try.** Doubt only the program's own saves.
 
 **Test.** `tests/worker/test_disputed_saves.py`

@@ -8,8 +8,8 @@ Subject: States. Rank 2. Fixed.
 
 **Cause.** Such a worker is a member, so the run did not end. It was left to that worker, whose own root then settled the dispute.
 
-**Fix.** A member whose copy is disputed, and to which the run is left, withdraws it after each update that it still has to apply. Unless [another standby can settle the dispute](agreeing-standbys-stop-for-a-trainers-flip.md), it then raises `NotReproducible`, and leaves the last step in a rescue file.
+**Fix.** A member whose copy is disputed, and to which the run is left, withdraws it after each update that it still has to apply. It then raises `NotReproducible`, and leaves the last step in a rescue file.
 
-**Cost.** With no other copy, the run ends and must be restored, even if it was the departed trainer whose bit had flipped.
+**Cost.** The run ends and must be restored, even if it was the departed trainer whose bit had flipped.
 
 **Tests.** `tests/lab/simulator/test_disputed_heirs.py`

@@ -4,16 +4,24 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving.custody import Copy
 from swarmfill.worker.saving.saver import Saver
 
+OPEN = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/disputed-standby-saves-over-the-checkpoint.md",
+)
 
-@pytest.mark.parametrize("disputes", [True, False])
-def test_only_a_disputed_copy_goes_beside_the_checkpoint(configs, tmp_path, disputes):
+
+@pytest.mark.parametrize("disputes", [pytest.param(True, marks=OPEN), False])
+def test_only_a_disputed_copy_goes_beside_the_checkpoint(tmp_path, disputes):
     path, held = tmp_path / "saved.safetensors", Copy(b"r" * 16, 1)
-    saver = Saver(Credentials.load(configs[0].credentials), "step", lambda: held.run, lambda: held)
+    keys = throwaway_run(tmp_path / "keys", "a")
+    saver = Saver(Credentials.load(keys["a"]), "step", lambda: held.run, lambda: held)
     saver.publish(1, Tree({"w": np.zeros(4)}).capture())
     saver.save(path)
     held = held._replace(step=2, disputes=disputes)

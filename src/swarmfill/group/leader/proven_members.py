@@ -27,7 +27,6 @@ class _Flaws(NamedTuple):
     stateless: bool
     misfit: bool
     unproven: bool
-    disputed: bool
     unranked: bool
     absent: bool
 
@@ -67,16 +66,12 @@ class ProvenMembers:
         )
 
     def outdated(self, round: Round) -> bool:
-        """The acting proven member has lost its state, or a member has one again, or has an
-        undisputed one where it has not."""
+        """The acting proven member has lost its state, or a member has one again."""
         view = self._context.view
         if not view.acting:
             return self._alone_in_repair()
-        flaws = {name: self._flaws(name, round, None, False) for name in view.members}
-        own, best = flaws[view.senior], min(flaws.values())
-        if view.stateless:
-            return not best.stateless
-        return own.stateless or (own.disputed and best < own)
+        holders = [n for n in view.members if not self._flaws(n, round, None, False).stateless]
+        return bool(holders) if view.stateless else view.proven_members[0] not in holders
 
     def _alone_in_repair(self) -> bool:
         """This worker is the only proven member, and has obeyed an audit result that was given
@@ -91,9 +86,7 @@ class ProvenMembers:
             audit_result = selection.audit_result if selection else None
             lost = bool(audit_result and name in (*audit_result.against, *audit_result.outvoted))
             lost |= not (fresh or root_report or self._unknown(name))
-            is_unproven = not (root_report and root_report.proven)
-            is_disputed = bool(root_report and root_report.disputes)
-            return _Flaws(lost, False, is_unproven, is_disputed, True, False)
+            return _Flaws(lost, False, not (root_report and root_report.proven), True, False)
         mask, misfit, proven = context.topology.mask(name), name in context.conduct.misfits, 0
         lost = name in context.conduct.dissenters and not round.collection.contributors & mask
         lost |= name == context.me.name and context.root_report is None
@@ -101,7 +94,7 @@ class ProvenMembers:
             lost |= bool(selection.outvoted & mask)
             misfit = bool(selection.rejected & mask) or (misfit and not selection.used & mask)
             proven = selection.proven & mask
-        return _Flaws(lost, misfit, not proven, False, False, name in context.absentees)
+        return _Flaws(lost, misfit, not proven, False, name in context.absentees)
 
     def _unknown(self, name: str) -> bool:
         """This leader has yet to hear whether it holds a state."""

@@ -20,10 +20,6 @@ _LAST_TURN = 2
 
 
 def ask(context: Context, request: events.AskSecond) -> None:
-    if request.everybody:
-        for each in filter(context.peers.hears, [*context.peers.table.values()]):
-            context.send(each, Inquire(request.step, "", 0, extra=True))
-        return
     members = (each for each in context.peers.table.values() if context.is_member(each))
     heard = (each for each in members if context.peers.hears(each))
     if peer := min(heard, key=lambda each: each.name != request.donor, default=None):
@@ -45,9 +41,6 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
         context.send(context.peers.at(body.asker), Attest(body.step, body.root))
     elif isinstance(body, Attest):
         context.outputs.append(events.Seconded(body.step, body.root))
-    elif body.extra and not body.asker:  # Everybody is asked, so it is nobody's turn.
-        if context.root_report and not (context.lineage.borrowed or context.lineage.changed):
-            context.outputs.append(Examine(body.step, peer.address, "", True))
     elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
         context.send(context.peer(name), replace(body, asker=peer.address))
         if body.turn == _LAST_TURN:

@@ -17,9 +17,6 @@ from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__package__)
 
-_SECOND_S = 5.0
-"""How long a disputed copy that is left the run waits for another with the same root."""
-
 
 class Following:
     def __init__(self, life: LifeState, auditing: Auditing) -> None:
@@ -128,26 +125,7 @@ class Following:
             if life.backlog:
                 yield effects.Withdraw()
             elif life.step >= latest.step:
-                yield from self._require_second()
-
-    def _require_second(self) -> Flow[None]:
-        """Separate flips do not agree, so another worker that computed this root clears it."""
-        life = self._life
-        yield effects.Withdraw()
-        same = events.Seconded(life.step, (yield from life.check.whole_root()))
-        end = (yield effects.Clock()) + _SECOND_S + 3 * (yield effects.Cost())
-        yield effects.Tell(events.AskSecond(life.step, "", 0, everybody=True))
-
-        def is_relieved() -> bool:
-            return bool(life.backlog) or not ((latest := life.latest_standing) and latest.needed)
-
-        yield from life.listen(lambda: same in life.news or is_relieved(), end)
-        if same in life.news:
-            life.verification.matched(life.step, life.has_trained)
-        yield from self._auditing.publish()  # A rescue file is of the published state.
-        if life.verification.disputes and not is_relieved():
-            raise verification.left_in_dispute(life.step)
-        yield from self._auditing.report_root()
+                raise verification.left_in_dispute(life.step)
 
     def _hand_over(self, standing: events.Standing, handover: events.Handover) -> Flow[None]:
         life = self._life

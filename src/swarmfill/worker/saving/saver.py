@@ -35,7 +35,6 @@ _WAIT_S = 60.0
 """How long a save waits for another thread's `apply` or repair."""
 _REPLACED = "this state is from before a recovery, which may have rejected it"
 _UNCOMPARED = "this state was replayed from before a recovery, and no member has confirmed it yet"
-_DISPUTED = "this state differs from the root that the members logged, so a bit may have flipped"
 
 
 class Saver:
@@ -195,8 +194,6 @@ class Saver:
         run, held = self._run() or b"", self._held()
         if held and held.run and held.run != run:
             return held.run, _REPLACED
-        if held and held.disputes:
-            return run, _DISPUTED
         return run, _UNCOMPARED if held and not held.compared else ""
 
     def _contents(
