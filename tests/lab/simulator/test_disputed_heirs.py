@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
     group,
     keeps_its_first_state,
@@ -57,7 +58,7 @@ def left_to_two_laggards(flipped, stable):
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=Violation,
     reason="journal/bugs/agreeing-standbys-stop-for-a-trainers-flip.md",
 )
 @pytest.mark.parametrize("stable", [True, False])
