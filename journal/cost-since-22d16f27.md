@@ -33,7 +33,18 @@ The job of 0.85B ran again in the same way, once sums were added twice and seals
 | training lost by the worst donor, s | 0.03, -0.02, -0.01 | 0.00, 0.09, 0.02 |
 | from `join`'s return until its work counts, s | 1.29, 1.40, 1.45 | 1.41, 1.44, 1.49 |
 
-A 16-bit model and the join of 300 MB have yet to be timed.
+Both jobs and the joins of 300 MB (seed 73401) ran in the same way at 7bb7035b. The release differs from it by one undone fix for disputed standbys.
+
+| | 22d16f27 | 7bb7035b |
+| --- | --- | --- |
+| 0.85B: `join`, s | 1.71, 1.68, 1.68 | 1.71, 1.69, 1.70 |
+| 0.85B: a step, ms | 422, 419, 421 | 415, 417, 422 |
+| 0.85B: training lost, s | 0.01, -0.02, 0.04 | 0.05, 0.04, 0.05 |
+| 6.7B: `join`, s | 2.99, 2.67, 2.91 | 2.70, 2.76, 2.72 |
+| 6.7B: a step, ms | 443, 430, 432 | 430, 440, 433 |
+| 6.7B: training lost, s | 0.37, 0.45, 0.58 | 0.48, 0.60, 0.58 |
+
+[A join of 300 MB](../docs/benchmarks.md#joins-of-300-mb) has become a fifth slower, and the cause is not traced. The three together took about a tenth more processor time. A 16-bit model was not timed.
 
 ## A join over narrow uplinks
 
