@@ -10,6 +10,6 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** A claim also tells the size of the worker's gradients. Bad data makes even those on the group's own weights large, which a new optimizer does not, so such a worker is not excused.
 
-**Cost.** Two bytes in each note.
+**Cost.** Two bytes for each sync in a note, so a group step carries at most 12 syncs, where it carried 14.
 
 **Test.** `tests/outer/test_new_optimizers.py::test_bad_data_does_not_pass_for_a_new_optimizer`

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 
-_MOST_SYNCS = 14
+_MOST_SYNCS = 12
 """In one step of the group. Their entries must fit a note beside the longest report."""
 _MOST_BYTES = 512 << 20
 """Of a step with several syncs. A worker needs memory for five such sums."""
