@@ -149,3 +149,5 @@ A model that wrote none of these changes checked the first table against the tes
 That model wrote the changes in the second and third rows, and nobody else has read them.
 
 Rows 6 and 11 of the loosened tests rest on their first verdicts, and were not read again.
+
+`test_several_syncs` pins the most syncs in a group step. It went from 14 to 12 with [that limit](bugs/bad-data-passes-for-a-new-optimizer.md), and nobody else has checked the change.
