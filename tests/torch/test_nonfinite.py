@@ -157,7 +157,7 @@ def test_a_remainder_is_not_sent_again_after_a_reload(used, reloaded):
         core = SimpleNamespace(
             step=0, ranked=True, commit=lambda g, _, **__: sent.append(g) or outcome
         )
-        core._engine = mock.Mock(**{"life.verification.mismatches": 0})
+        core.controls = mock.Mock(mismatches=0)
         (loss_of(model, 0, 0) * scale).backward()
         replica.commit(core, None, 1.0)
         replica._compression.decode(update_from(1, sent[-1:]), replica._vector)

@@ -136,7 +136,7 @@ def outlives_a_notice(config, scheme, path):
         verdicts = []
         for event in (step, warn, save, step, warn):
             event()
-            verdicts.append(worker.core._is_overdue(0.0))
+            verdicts.append(worker.core.controls.is_overdue(0.0))
         return verdicts
 
 

@@ -160,7 +160,7 @@ class Training(ABC):
         return core.save(path)
 
     def review_rescue(self, core: api.Worker) -> None:
-        core._engine.rescue.review()
+        core.controls.review_rescue()
 
     @abstractmethod
     def update_bytes(self) -> int: ...
@@ -183,8 +183,7 @@ class Worker:
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
         handled.note_beginning()
-        core._reviews_rescue = core._is_metered = False
-        core._engine.rescue.samplers = lambda: filter(None, [training.sampler])
+        core.controls.adapt(lambda: filter(None, [training.sampler]))
         self._closed = False
         self._commits = 0
         self._seen = Seen()
@@ -206,13 +205,13 @@ class Worker:
         """
         require_weight(weight)
         number = loss.item() if isinstance(loss, torch.Tensor) else loss
-        self.core._engine.meter.enter(time.monotonic())
+        self.core.controls.meter.enter(time.monotonic())
         result = self._commit(number, weight)
         self._meter(float(weight) if result.used and weight != NO_WEIGHT else 0.0)
         return result
 
     def _meter(self, tokens: float) -> None:
-        self.core._engine.meter.leave(time.monotonic(), self.step, tokens, self.loss)
+        self.core.controls.meter.leave(time.monotonic(), self.step, tokens, self.loss)
 
     def _commit(self, loss: float | None, weight: float) -> Commit:
         with self._committing():
@@ -252,14 +251,13 @@ class Worker:
 
     def _batches(self, sampler: Sampler, read: Callable[[int, int, int], Any]) -> Iterator[Any]:
         def load(*place: int) -> Any:
-            with self.core._engine.rescue.waiting():
+            with self.core.controls.waiting_for_data():
                 return read(*place)
 
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
             self._deals, self._between_batches = True, False
-            drains = self.core._handover and self.core._engine.life.drains
-            if drains or not (batch := sampler.batch(*place)):
+            if self.core.controls.must_drain or not (batch := sampler.batch(*place)):
                 yield from self._without_batch()
             elif isinstance(loaded := load(*place), Unreadable):
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
@@ -283,12 +281,12 @@ class Worker:
 
         If the wait is given up after a SIGTERM, `batches` ends, so that the program can save.
         """
-        self.core._engine.meter.enter(began := time.monotonic())
+        self.core.controls.meter.enter(began := time.monotonic())
         with self._committing():
             try:
                 if not self._training.drain(self.core):
                     self._training.sit_out(self.core)
-                self._gave_up = self.core._gives_up(began)
+                self._gave_up = self.core.controls.gives_up(began)
             except GaveUp:
                 self._gave_up = True
         self._meter(0.0)
@@ -305,8 +303,8 @@ class Worker:
         except SwarmfillError:
             self.close()
             raise
-        self.core._trains_on()
-        if self.core._engine.rescue.is_due and not self._training.finished():
+        self.core.controls.trains_on()
+        if self.core.controls.is_rescue_due and not self._training.finished():
             self._training.review_rescue(self.core)
         self._commits += 1
         self._dealt_for = self._in_hand = None
@@ -353,7 +351,7 @@ class Worker:
         error, batch, self._in_hand = handled.own(sys.exception()), self._in_hand, None
         if not isinstance(error, Exception) or isinstance(error, SwarmfillError):
             batch = None
-        self.core._engine.note_ending()
+        self.core.controls.note_ending()
         if batch:
             log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
         # With several ranks, the error may only mean that another rank was killed.
@@ -393,7 +391,7 @@ class Standby:
     def __init__(self, training: Training, core: api.Standby) -> None:
         self._training, self.core = training, core
         self._exit, self._after = _entered(training, core), AfterPromotion()
-        core._engine.note_seeded()
+        core.controls.note_seeded()
 
     def promote(self, then: Callable[[], object] | None = None) -> None:
         """Makes `wait` return. Safe from any thread, and in a signal handler.

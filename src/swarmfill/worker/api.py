@@ -12,15 +12,13 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self, TypeVar, cast
 
-import msgspec
-
 from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
 from swarmfill.descent import Origin
-from swarmfill.errors import ConfigError, WorkerClosed
+from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.ops import notes
@@ -32,11 +30,11 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.updates import gradients
 from swarmfill.updates.results import IDLE_MARK, Commit, JoinReport, Statistics, Update
+from swarmfill.worker.controls import Controls
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.saving import resuming
-from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +48,8 @@ OnStart = Callable[[Callable[[], None]], object]
 class _Peer:
     def __init__(self, engine: Engine, state: Any) -> None:
         self._engine, self._state = engine, state
+        self.controls = Controls(engine)
+        """For the package's adapters. It is no part of the public API."""
 
     @property
     def name(self) -> str:
@@ -101,14 +101,6 @@ class _Peer:
         """Leaves the group, and makes a waiting call raise `WorkerClosed`. Safe from any thread."""
         self._engine.interrupt()
 
-    def _tell_trainers(self, trainers: pipe.Trainers) -> None:
-        """Reports the trainers' progress for `status`.
-
-        The group cannot see it, since a sync thread goes on committing for a hung trainer.
-        """
-        self._engine.meter.held_back = self.name in trainers.held_back
-        self._engine.sidecar.tell(trainers)
-
     def __enter__(self) -> Self:
         return self
 
@@ -121,10 +113,6 @@ class Worker(_Peer):
 
     _polled: Sequence[tuple[Sampler, int]] = ()
     """The state's samplers, each with its `reads` when a `poll` last moved this worker on."""
-    _is_metered = True
-    """False under an adapter, which times its trainer's commits itself."""
-    _reviews_rescue = True
-    """False under an adapter, which reviews the rescue file on its trainer's thread."""
 
     def __init__(self, engine: Engine, state: Any) -> None:
         super().__init__(engine, state)
@@ -189,7 +177,7 @@ class Worker(_Peer):
         )
         contribution = gradients.timed(contribution, reduction, next_length, period_s)
         self._polled, began_s = (), time.time()
-        if self._is_metered:
+        if not self.controls.is_adapted:
             self._engine.meter.enter(time.monotonic())
         with self._engine.means.after(contribution if reduction == "mean" else None):
             try:
@@ -200,7 +188,7 @@ class Worker(_Peer):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
         if result.used:
             self._engine.note_used(began_s)
-        if self._is_metered:
+        if not self.controls.is_adapted:
             tokens = contribution.weight if result.used else 0.0
             self._engine.meter.leave(time.monotonic(), life.step, tokens)
         self._review_rescue()
@@ -209,22 +197,6 @@ class Worker(_Peer):
     @functools.cached_property
     def _samplers(self) -> list[Sampler]:
         return _samplers_in(self._state)
-
-    def _give_early(
-        self, step: int, gradient: Any, weight: float, period_s: float
-    ) -> events.Contribute | None:
-        """Sends the gradient for `step` ahead of its commit. Adapters call it from any thread.
-
-        The sum starts at once. That commit must pass the returned value as its gradient, or the
-        group sums the step again.
-        """
-        standing, sidecar = self._engine.life.standing, self._engine.sidecar
-        if not standing or self._engine.closed:
-            return None
-        given = gradients.early(gradient, weight, step, standing.reduction, sidecar.take)
-        if given.payload:
-            sidecar.tell(gradients.timed(given, standing.reduction, None, period_s))
-        return given
 
     def poll(self) -> Commit | None:
         """Applies the updates that have already arrived, without waiting for another.
@@ -264,44 +236,10 @@ class Worker(_Peer):
         return Commit(life.step, False, (), life.pulls > pulls)
 
     def _review_rescue(self) -> None:
-        if self._reviews_rescue:
+        if not self.controls.is_adapted:
             self._engine.notice.note_training()
             self._engine.rescue.note_training()
             self._engine.rescue.review()
-
-    @property
-    def _handover(self) -> events.Handover | None:
-        standing = self._engine.life.standing
-        return standing.handover if standing else None
-
-    def _say_drained(self) -> None:
-        """Tells the group that all training has been sent for a handover. Safe from any thread."""
-        if handover := self._handover:
-            drained = msgspec.structs.replace(handover, stage=events.Stage.DRAINED)
-            with contextlib.suppress(OSError, WorkerClosed):  # The run may have ended already.
-                self._engine.sidecar.tell(drained)
-
-    def _trains_on(self) -> None:
-        """Notes that the program still trains after its save, and so has outlived the notice."""
-        notice = self._engine.notice
-        notice.listen()
-        notice.survived = notice.answered
-        notice.note_training()
-        self._engine.rescue.note_training()
-
-    def _gives_up(self, waiting_since: float) -> bool:
-        """Whether a trainer should stop waiting for its sync thread.
-
-        It should once a notice of preemption is overdue and the group has stalled.
-        """
-        return self._is_overdue(waiting_since) and bool(self._engine.life.stalled)
-
-    def _is_overdue(self, waiting_since: float) -> bool:
-        notice = self._engine.notice
-        return notice.listen() and notice.is_overdue(waiting_since)
-
-    def _on_revert(self, callback: Callable[[], None]) -> None:
-        self._engine.on_revert = callback
 
 
 class Standby(_Peer):

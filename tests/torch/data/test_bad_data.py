@@ -107,11 +107,10 @@ def test_a_batch_that_a_poll_has_made_anothers_is_not_committed():
             self.sent = gradient[:LENGTH].any(), note
             return Commit(0, True, (), False)
 
-        __enter__ = __exit__ = poll = bid_farewell = _trains_on = lambda *_: None
+        __enter__ = __exit__ = poll = bid_farewell = lambda *_: None
 
     core = Core(step=0, ranked=True, rank=2, size=3, statistics=lambda: SimpleNamespace(reloads=0))
-    core._engine, core._handover = mock.MagicMock(**{"rescue.is_due": False}), None
-    core._engine.life.verification.mismatches = 0
+    core.controls = mock.MagicMock(is_rescue_due=False, must_drain=False, mismatches=0)
     with Worker(training, core) as worker:
         model[0][next(worker.batches(range(LENGTH)))].sum().backward()
         core.rank, core.size = 0, 1

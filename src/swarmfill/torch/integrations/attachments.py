@@ -50,8 +50,8 @@ def refusal(step: int, reason: str) -> list[bytes]:
 
 def fetch(core: api.Worker, address: str) -> Any:
     """What that worker has packed at this worker's step. Raises `JoinRefused`."""
-    engine, give_up_at = core._engine, time.monotonic() + _PATIENCE_S
-    with Puller(engine.credentials, [address], run=engine.life.run) as puller:
+    controls, give_up_at = core.controls, time.monotonic() + _PATIENCE_S
+    with Puller(controls.credentials, [address], run=controls.run) as puller:
         get = puller.attachment(core.step)
         while not (head := get(0)) or codec.decode(head)[0] < core.step:
             if time.monotonic() > give_up_at:

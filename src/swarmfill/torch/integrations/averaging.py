@@ -74,7 +74,7 @@ class Averaging:
     def _swap(self, swap_models: Callable[[Any], None], model: Any) -> None:
         """Lightning exchanges the values in place, so nobody may read the state meanwhile."""
         if not self._swapped and self._group.running:
-            self._pause.enter_context(self._group.worker.core._engine.serving_paused())
+            self._pause.enter_context(self._group.worker.core.controls.serving_paused())
         swap_models(model)
         if swap_models in self._swapped:
             self._swapped.remove(swap_models)

@@ -271,7 +271,7 @@ class Group:
         """Leaves a run that has ended, or that the program has asked to stop."""
         if self.running:
             core = self.worker.core
-            stages.note_end(core._engine.life.run or b"", core.step - self.replica.stopped)
+            stages.note_end(core.controls.run or b"", core.step - self.replica.stopped)
             self._ended = True
             self.close()
 

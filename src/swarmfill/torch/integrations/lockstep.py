@@ -15,7 +15,6 @@ import time
 from collections.abc import Iterator
 
 from swarmfill.errors import JoinRefused
-from swarmfill.group import events
 from swarmfill.state import codec
 from swarmfill.torch.integrations import attachments
 from swarmfill.torch.integrations.hooked import UNREAD, Hooked, States
@@ -68,7 +67,7 @@ class Lockstep:
         if not hooked:
             return
         replica.on_telling = self._hear
-        worker.core._engine.sidecar.tell(events.Patience(PATIENCE_S))
+        worker.core.controls.set_patience(PATIENCE_S)
         step, first = replica.state.notes["first_states"]
         if self._joining:
             told = replica.told
@@ -99,13 +98,12 @@ class Lockstep:
         if not self._has_committed:
             yield
             return
-        engine, spent_s = self._worker.core._engine, time.monotonic() - self._committed_at
-        engine.sidecar.tell(events.Patience(min(spent_s + _STEP_PATIENCE_S, PATIENCE_S)))
+        controls, spent_s = self._worker.core.controls, time.monotonic() - self._committed_at
+        controls.set_patience(min(spent_s + _STEP_PATIENCE_S, PATIENCE_S))
         try:
             yield
         finally:
-            if not engine.closed:
-                engine.sidecar.tell(events.Patience(PATIENCE_S))
+            controls.set_patience(PATIENCE_S)
 
     @contextlib.contextmanager
     def committing(self) -> Iterator[None]:
@@ -209,7 +207,7 @@ class Lockstep:
         replica, worker = self._replica, self._worker
         while names := [name for name, why in self._missing.items() if why is None]:
             if not self._sources:
-                members = (replica.teller, *worker.core._engine.sidecar.members())
+                members = (replica.teller, *worker.core.controls.members())
                 others = [
                     each for each in dict.fromkeys(members) if each not in ("", worker.address)
                 ]
@@ -260,7 +258,7 @@ class Lockstep:
             text = f"this worker cannot get the state of {name.rpartition(' ')[0]}: {why}"
             if self._joining and not (self._allow_stale or self._begins_run):
                 if self._worker.size == 1 and self._replica.steps_left():
-                    self._worker.core._engine.write_rescue_file("The run's last worker stops")
+                    self._worker.core.controls.write_rescue_file("The run's last worker stops")
                 self._worker.close()
                 raise JoinRefused(f"{text}. {_REMEDY}", state_changed=True)
             log.warning("Its checkpoints are marked as stale, since %s.", text)

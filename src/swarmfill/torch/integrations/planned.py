@@ -284,7 +284,7 @@ class PlannedReplica(Replica):
     @contextlib.contextmanager
     def rewritten(self, core: api.Worker) -> Iterator[None]:
         """Meanwhile, the model and its optimizers may be loaded with the values that they have."""
-        with core._engine.serving_paused():
+        with core.controls.serving_paused():
             yield
             self._marks = self._mark()
 

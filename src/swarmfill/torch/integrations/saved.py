@@ -61,11 +61,11 @@ class Saved(NamedTuple):
         ended: bool,
     ) -> Saved:
         notes, sampler = replica.state.notes, replica.sampler.state_dict()
-        revoked = core._engine.credentials.revocations
+        revoked = core.controls.credentials.revocations
         with contextlib.suppress(OSError, CredentialsError):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
-        run, curves = core._engine.life.run or b"", replica.save_curves()
+        run, curves = core.controls.run or b"", replica.save_curves()
         counts = _Counts(step, replica.epoch_step, sampler, *later, run, stale, curves, ended)
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():

@@ -230,7 +230,7 @@ class PlainSyncThread(SyncThread):
         with self._changed:
             now, batch = time.monotonic(), self._in_hand()
             answer = self._timetable.answer(now, self._left, quarantine.patience_s(batch))
-            if self._core._handover and not (self._stopped or self._end or answer.hung):
+            if self._core.controls.handover and not (self._stopped or self._end or answer.hung):
                 answer = answer._replace(
                     starting=True
                 )  # The others end this round without warning.

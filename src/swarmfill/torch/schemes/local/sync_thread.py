@@ -68,7 +68,7 @@ class SyncThread(ABC):
         """On the devices that hold the state, the thread does not queue behind the training."""
         self._devices = used
         devices.finish(used)
-        self._core._on_revert(self._after_revert)
+        self._core.controls.on_revert(self._after_revert)
         shortage.start(self._thread)
         self._has_helpers.wait()
 
@@ -137,12 +137,12 @@ class SyncThread(ABC):
         """Waits, with the lock, until `free()`. A reload can begin only while the trainer waits."""
         self._waiting, self._gave_up = True, False
         self._changed.notify_all()
-        since = time.monotonic()
+        since, controls = time.monotonic(), self._core.controls
         try:
             while not self._changed.wait_for(
                 lambda: self._failure or (not self._reloading and free()), notice.LOOK_EVERY_S
             ):
-                gives_up = self._core._is_overdue if self._reverted else self._core._gives_up
+                gives_up = controls.is_overdue if self._reverted else controls.gives_up
                 if not self._is_loading and gives_up(since):
                     self._gave_up = True
                     raise GaveUp

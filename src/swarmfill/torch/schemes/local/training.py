@@ -155,7 +155,7 @@ class LocalTraining(Scheme, Generic[S]):
     ) -> None:
         """Reports the trainers' progress for `status`. It runs in each `apply`, a standby's too."""
         if self._peer:
-            self._peer._tell_trainers(
+            self._peer.controls.tell_trainers(
                 self._progress.heard(time.monotonic(), step, trained, timings, held)
             )
 
@@ -235,13 +235,13 @@ class LocalTraining(Scheme, Generic[S]):
     def drain(self, core: api.Worker) -> Commit | None:
         """Sits out until the handover ends, since its last record needs this worker's root too."""
         last, has_said = None, False
-        while core._handover:
+        while core.controls.handover:
             assert self._sync_thread
             self._sync_thread.await_repair()
             last, is_drained = self._drain_step(self._sync_thread)
             if is_drained and not has_said:
                 has_said = True
-                core._say_drained()
+                core.controls.say_drained()
         return last
 
     @abstractmethod
@@ -265,7 +265,7 @@ class LocalTraining(Scheme, Generic[S]):
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
         muted, began = stages.reached(self.sampler, batch, inner.params), time.monotonic()
         used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
-        core._engine.meter.optimized(time.monotonic() - began)
+        core.controls.meter.optimized(time.monotonic() - began)
         assert self._sync_thread
         self._sync_thread.tell_step(inner.gradient_norm(), *inner.adaptive_rate())
         if not used:

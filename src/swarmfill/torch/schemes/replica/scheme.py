@@ -239,11 +239,10 @@ class Replica(Scheme):
             self.note += self._compression.note(self._vector, weight)
         elif not may_be_overflow(self._scaler, loss):
             self.put_back(core, faulty=True)
-        verification = core._engine.life.verification
-        earlier, mismatches = self.seeded.earlier, verification.mismatches
+        earlier, mismatches = self.seeded.earlier, core.controls.mismatches
         result = self.send(core, contribution if finite else None, weight)
         self.state.complete()
-        if verification.mismatches > mismatches:
+        if core.controls.mismatches > mismatches:
             self.seeded.undo_statistics(earlier, self.state.stepped_buffers)
         applied = result.used and step + 1 not in self._skipped
         counted = applied and weight != NO_WEIGHT

@@ -119,7 +119,8 @@ class EarlyOffers:
 
     def _give(self, step: _Step, offers: _Weighted) -> None:
         if all(rows is not None for rows, _ in offers):
-            given = self._core._give_early(step.number, *self._packer.pack(offers), step.period_s)
+            packed = self._packer.pack(offers)
+            given = self._core.controls.give_early(step.number, *packed, step.period_s)
             self._given = (offers, given) if given else None
 
     def _first_raw(self) -> int | None:

@@ -1,0 +1,164 @@
+"""What an adapter may ask of its worker beyond the public API. It is `core.controls`.
+
+An adapter's trainer and the thread that commits for it may be two, which the core cannot see. So
+the adapter says when its trainer waits, trains on or ends.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from swarmfill.data.sampler import Sampler
+from swarmfill.errors import WorkerClosed
+from swarmfill.group import events
+from swarmfill.net.credentials import Credentials
+from swarmfill.updates import gradients
+from swarmfill.worker.engine import Engine
+from swarmfill.worker.sidecar import pipe
+from swarmfill.worker.training.meter import TrainingMeter
+
+
+class Controls:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self.is_adapted = False
+        """An adapter times the commits and reviews the rescue file, on its trainer's thread."""
+
+    def adapt(self, samplers: Callable[[], Iterable[Sampler]]) -> None:
+        """Leaves those two to the caller. `samplers` are those that assign its batches."""
+        self.is_adapted, self._engine.rescue.samplers = True, samplers
+
+    # The run.
+
+    @property
+    def credentials(self) -> Credentials:
+        return self._engine.credentials
+
+    @property
+    def run(self) -> bytes | None:
+        return self._engine.life.run
+
+    @property
+    def mismatches(self) -> int:
+        """How often this worker's state has been found wrong."""
+        return self._engine.life.verification.mismatches
+
+    def members(self) -> Sequence[str]:
+        """The other members' addresses."""
+        return self._engine.sidecar.members()
+
+    # Steps.
+
+    @property
+    def meter(self) -> TrainingMeter:
+        return self._engine.meter
+
+    def set_patience(self, seconds: float) -> None:
+        """How long the group waits for this worker's next gradient."""
+        if not self._engine.closed:
+            self._engine.sidecar.tell(events.Patience(seconds))
+
+    def give_early(
+        self, step: int, gradient: Any, weight: float, period_s: float
+    ) -> events.Contribute | None:
+        """Sends the gradient for `step` ahead of its commit. Safe from any thread.
+
+        The sum starts at once. That commit must pass the returned value as its gradient, or the
+        group sums the step again.
+        """
+        standing, sidecar = self._engine.life.standing, self._engine.sidecar
+        if not standing or self._engine.closed:
+            return None
+        given = gradients.early(gradient, weight, step, standing.reduction, sidecar.take)
+        if given.payload:
+            sidecar.tell(gradients.timed(given, standing.reduction, None, period_s))
+        return given
+
+    def tell_trainers(self, trainers: pipe.Trainers) -> None:
+        """Reports the trainers' progress for `status`.
+
+        The group cannot see it, since a sync thread goes on committing for a hung trainer.
+        """
+        self._engine.meter.held_back = self.credentials.name in trainers.held_back
+        self._engine.sidecar.tell(trainers)
+
+    # Handovers.
+
+    @property
+    def handover(self) -> events.Handover | None:
+        standing = self._engine.life.standing
+        return standing.handover if standing else None
+
+    @property
+    def must_drain(self) -> bool:
+        """Whether a handover waits for the work that this trainer has yet to send."""
+        return bool(self.handover) and self._engine.life.drains
+
+    def say_drained(self) -> None:
+        """Tells the group that all training has been sent for a handover. Safe from any thread."""
+        if handover := self.handover:
+            drained = msgspec.structs.replace(handover, stage=events.Stage.DRAINED)
+            with contextlib.suppress(OSError, WorkerClosed):  # The run may have ended already.
+                self._engine.sidecar.tell(drained)
+
+    # Notices of preemption.
+
+    def trains_on(self) -> None:
+        """Notes that the program still trains after its save, and so has outlived the notice."""
+        notice = self._engine.notice
+        notice.listen()
+        notice.survived = notice.answered
+        notice.note_training()
+        self._engine.rescue.note_training()
+
+    def is_overdue(self, waiting_since: float) -> bool:
+        notice = self._engine.notice
+        return notice.listen() and notice.is_overdue(waiting_since)
+
+    def gives_up(self, waiting_since: float) -> bool:
+        """Whether a trainer should stop waiting for its sync thread.
+
+        It should once a notice of preemption is overdue and the group has stalled.
+        """
+        return self.is_overdue(waiting_since) and bool(self._engine.life.stalled)
+
+    def waiting_for_data(self) -> AbstractContextManager[object]:
+        """Spans a read that no notice can end, in which the program therefore cannot save."""
+        return self._engine.rescue.waiting()
+
+    # The worker's own copy.
+
+    def serving_paused(self) -> AbstractContextManager[None]:
+        """For a trainer that puts other values in the state, and then puts the same ones back."""
+        return self._engine.serving_paused()
+
+    def note_seeded(self) -> None:
+        """A standby's load is complete, so a later change of its seeded state is the program's."""
+        self._engine.note_seeded()
+
+    def on_revert(self, callback: Callable[[], None]) -> None:
+        """It is called when the state is whole again after a repair that has failed."""
+        self._engine.on_revert = callback
+
+    @property
+    def is_rescue_due(self) -> bool:
+        """Whether `review_rescue` has a file to write or to delete."""
+        return self._engine.rescue.is_due
+
+    def review_rescue(self) -> None:
+        """Call it before the program gets its next batch, which may be the one that kills it."""
+        self._engine.rescue.review()
+
+    def write_rescue_file(self, reason: str) -> Path | None:
+        """Saves the state where it stays, and logs `reason` with the path. It never raises."""
+        return self._engine.write_rescue_file(reason)
+
+    def note_ending(self) -> None:
+        """Call it on the trainer's thread before closing, since only that sees its exception."""
+        self._engine.note_ending()
