@@ -81,7 +81,6 @@ void span_write(const Span *span, size_t block, const uint8_t *data);
 void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 /* From `size` bytes of bfloat16 to twice as many of float32. */
 void widen_past_cache(uint8_t *to, const uint8_t *from, size_t size);
-void prefer_huge_pages(const Py_buffer *view);
 
 /* strided.c: `start` and `size` count bytes in C order. It `gathers` them into `flat`, or else scatters that. */
 void strided_copy(const Py_buffer *view, size_t start, size_t size, uint8_t *flat, bool gathers);
@@ -89,6 +88,9 @@ static inline bool is_strided(const Py_buffer *view) { return !PyBuffer_IsContig
 
 /* first_touch.c: maps each huge page once, however many threads write to it. */
 enum { HUGE_PAGE_BYTES = 2 << 20 };
+void measure_huge_pages(void); /* At the start. */
+void prefer_huge_pages(const Py_buffer *view);
+PyObject *advise_huge_pages(PyObject *module, PyObject *memory);
 /* Before a write to these bytes. The `owner` tells the buffer from an earlier one at its address. */
 void first_touch(const Py_buffer *view, size_t start, size_t size, unsigned owner);
 void first_touch_reset(void); /* At the start, and in a forked child. */

@@ -3,6 +3,10 @@
    same time, so here they take turns. A wrong record costs only time. */
 #include "core.h"
 
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 enum { RECORDS = 1021, MOST_AHEAD = 16 };
 
 /* Pages share records by their numbers. Each has the last that was mapped, and for which memory. */
@@ -10,6 +14,33 @@ static struct Record { pthread_mutex_t lock; _Atomic uint64_t page; } records[RE
 
 void first_touch_reset(void) {
     for (size_t at = 0; at < RECORDS; at++) pthread_mutex_init(&records[at].lock, NULL);
+}
+
+static bool are_too_large;
+
+/* With base pages of 64 KiB, as on some Arm servers, a huge page has 512 MiB. A buffer of a few MiB
+   could then take that much memory, and every thread that writes to it would clear all of it. */
+void measure_huge_pages(void) {
+    FILE *file = fopen("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", "re");
+    size_t bytes;
+    are_too_large = file && fscanf(file, "%zu", &bytes) == 1 && bytes > HUGE_PAGE_BYTES;
+    if (file) fclose(file);
+}
+
+/* Fresh memory in small pages costs more to fault in than to receive. NumPy gives the same advice
+   for arrays of the same size, and PyTorch gives none. */
+void prefer_huge_pages(const Py_buffer *view) {
+    uintptr_t before = (uintptr_t)view->buf % sysconf(_SC_PAGESIZE);
+    if (view->len >= 2 * HUGE_PAGE_BYTES && !are_too_large)
+        madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
+}
+
+PyObject *advise_huge_pages(PyObject *module, PyObject *memory) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(memory, &view, PyBUF_SIMPLE) < 0) return NULL;
+    prefer_huge_pages(&view);
+    PyBuffer_Release(&view);
+    Py_RETURN_NONE;
 }
 
 typedef enum { WAS_MAPPED, MAPPED, BUSY } Outcome;

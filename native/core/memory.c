@@ -139,13 +139,6 @@ bool span_parse(PyObject *tuple, Span *span) {
     return true;
 }
 
-/* Fresh memory in small pages costs more to fault in than to receive. NumPy gives the same advice
-   for arrays of the same size, and PyTorch gives none. */
-void prefer_huge_pages(const Py_buffer *view) {
-    uintptr_t before = (uintptr_t)view->buf % sysconf(_SC_PAGESIZE);
-    if (view->len >= 4 << 20) madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
-}
-
 static void drop_mirrors(Memory *self) {
     while (self->mirror_count) PyBuffer_Release(&self->mirrors[--self->mirror_count].view);
     free(self->mirrors);

@@ -20,6 +20,7 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"forms", forms, METH_VARARGS},
                                   {"are_same", are_same, METH_VARARGS},
                                   {"map_pages", map_pages, METH_VARARGS},
+                                  {"advise_huge_pages", advise_huge_pages, METH_O},
                                   {"sync_offer", sync_offer, METH_VARARGS},
                                   {"sync_step", sync_step, METH_VARARGS},
                                   {"sync_add", sync_add, METH_VARARGS},
@@ -55,6 +56,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
     widen_descriptor_table();
     first_touch_reset();
+    measure_huge_pages();
     keep_arena_limit_open();
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)

@@ -104,6 +104,9 @@ def memory_file() -> int:
 def remap(mapping: mmap, fd: int, /) -> None:
     """Puts this file behind all of a mapping, or with -1 nothing. Keeps no descriptor."""
 
+def advise_huge_pages(memory: ReadableBuffer, /) -> None:
+    """Asks for huge pages, in which a first write is much faster, where those have 2 MiB."""
+
 def copy_values(to: memoryview, source: ReadableBuffer, threads: int, /) -> None:
     """If `to` is twice as long, bfloat16 values are widened to float32. They must not overlap."""
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import io
 import mmap
 import struct
@@ -10,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmfill import shortage
+from swarmfill import _native, shortage
 from swarmfill.errors import ProtocolError
 
 HEADER = struct.Struct("!II")
@@ -48,8 +47,7 @@ def allocate(size: int) -> memoryview:
             raise MemoryError(f"no room for a payload of {size:,} bytes") from error
 
     memory = shortage.patiently(take, lambda _: 0 < size <= shortage.memory_bytes())
-    with contextlib.suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
+    _native.advise_huge_pages(memory)
     return memoryview(memory)
 
 

@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import mmap
 
-from swarmfill import shortage
+from swarmfill import _native, shortage
 
 
 def zeroed(size_bytes: int) -> mmap.mmap:
@@ -19,6 +18,5 @@ def zeroed(size_bytes: int) -> mmap.mmap:
 def zeroed_at_once(size_bytes: int) -> mmap.mmap:
     """Like `zeroed`, but it does not wait out a shortage."""
     pages = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
-        pages.madvise(mmap.MADV_HUGEPAGE)
+    _native.advise_huge_pages(pages)
     return pages

@@ -44,10 +44,8 @@ class Reserve:
             if self._stop[0] or self._thread:
                 return
             if _LEAST_BYTES <= size_bytes < headroom.free_memory_bytes() / 2:
-                mapping = mmap.mmap(-1, size_bytes + _PADDING_BYTES, mmap.MAP_PRIVATE)
+                mapping = pages.zeroed_at_once(size_bytes + _PADDING_BYTES)
                 mapping.madvise(_MADV_WIPEONFORK)  # Else each page would be copied after a fork.
-                with contextlib.suppress(OSError):
-                    mapping.madvise(mmap.MADV_HUGEPAGE)
                 self._mapping, work = mapping, (mapping, size_bytes)
                 self._thread = threading.Thread(None, self._map, "swarmfill-map", work, daemon=True)
                 shortage.try_start(self._thread)

@@ -26,6 +26,7 @@ from swarmfill.checkpoint.bucket.manifest import DataObject, part_key
 from swarmfill.checkpoint.file_format import BadCheckpoint, Contents, NoCheckpoint
 from swarmfill.checkpoint.locations import Url
 from swarmfill.errors import SwarmfillError
+from swarmfill.state import pages
 from swarmfill.state.contents import Superseded, Take, Unfetched, copy
 from swarmfill.state.store import Cutter, Piece, Range
 
@@ -222,7 +223,4 @@ def _room_for(size: int) -> memoryview:
                 return memoryview(mmap.mmap(file.fileno(), size))
         if size > headroom.free_memory_bytes():
             raise OSError(0, f"its {size:,} bytes fit neither in memory nor in {folder} (TMPDIR)")
-    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)
+    return memoryview(pages.zeroed_at_once(size))

@@ -22,6 +22,7 @@ import xxhash
 
 from swarmfill import headroom, shortage
 from swarmfill.errors import JoinRefused, StorageFailed
+from swarmfill.state import pages
 from swarmfill.state.layout import Capture, State, keeping_seeded
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
@@ -188,12 +189,11 @@ def allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
     if headroom.free_memory_bytes() < size + spare_bytes:
         return None
     try:
-        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        memory = pages.zeroed_at_once(size)
     except OSError:
         return None
-    for advice in (_MADV_WIPEONFORK, mmap.MADV_HUGEPAGE):
-        with contextlib.suppress(OSError):
-            memory.madvise(advice)
+    with contextlib.suppress(OSError):
+        memory.madvise(_MADV_WIPEONFORK)
     return memory
 
 
