@@ -1,6 +1,10 @@
 #!/bin/bash
 # One worker on each node, for a run that lies wholly within this job. See docs/operations.md.
 #SBATCH --job-name=swarmfill --nodes=3 --ntasks-per-node=1
+# A worker gets its node's processors, memory and GPUs. By default it would pull on one core.
+#SBATCH --exclusive --mem=0
+# Where a job must ask for its GPUs, remove one # from the next line.
+##SBATCH --gpus-per-node=8
 #SBATCH --requeue --no-kill --open-mode=append
 # Two jobs of this name never run at once.
 #SBATCH --dependency=singleton
@@ -47,6 +51,7 @@ for node in $ours; do
 done
 
 export PATH SWARMFILL_NEIGHBORS SWARMFILL_FOUNDER_WAIT_S=30
+export TORCH_ELASTIC_SHUTDOWN_TIMEOUT=900  # torchrun would kill its ranks 30 s after SIGTERM.
 export -f address_of worker
 # A TERM for this shell or its process group, as from `scancel --full`, must reach the workers, who
 # save. It must not reach srun, which would kill them, and they are also killed if this shell ends.

@@ -27,7 +27,9 @@ TaskPlugin=task/none
 MpiDefault=none
 SlurmdParameters=config_overrides
 KillWait=60
-NodeName=n[1-3] NodeHostname=localhost NodeAddr=127.0.0.[1-3] Port=[7001-7003] CPUs=1
+NodeName=n[1-3] NodeHostname=localhost NodeAddr=127.0.0.[1-3] Port=[7001-7003] CPUs=4
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
 PartitionName=all Nodes=ALL Default=YES
 """
 
@@ -69,6 +71,7 @@ def main():
     )
     starts(log, 1)
     assert sorted(how for _, how in starts(log, 2)) == ["join", "new"]
+    assert shell("squeue -h -o %C").strip() == "8", "the workers lack their nodes' processors"
 
     eventually(lambda: "2 workers" in log.read_text() and Path("checkpoint.safetensors").exists())
     for each in psutil.process_iter(["cmdline", "cwd"]):
