@@ -11,4 +11,6 @@ Subject: Connectors. Rank 2. Limit.
 **Why it is a limit.** Two programs save to `state_3` at step 4. One numbers its saves, and the other counts its batches from 0. They make the same calls and write the same files, but two steps later one's number is 3 and the other's is 5. No rule gives both the right one.
 The count is a variable of the loop's own until the next save. It is shared if a hook writes it to a file, or if it is in a registered object.
 
-**Test.** `tests/known/test_connectors.py::test_the_name_for_a_joiners_hooks_has_the_loops_own_count` and `test_a_loading_hook_reads_the_step_although_the_saving_hooks_keep_nothing`
+**What is done.** A worker that skips the loading hooks because the saving ones write nothing says so in its log, with that remedy.
+
+**Test.** `tests/torch/integrations/test_stateless_hooks.py::test_the_log_says_when_hooks_that_save_nothing_are_not_loaded`

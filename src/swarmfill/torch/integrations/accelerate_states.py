@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import logging
 import re
 import tempfile
 from collections.abc import Iterator
@@ -16,6 +17,8 @@ from accelerate import checkpointing
 
 from swarmfill.errors import ProtocolError
 from swarmfill.torch.integrations import sendable
+
+log = logging.getLogger(__name__)
 
 _USUAL_NAMES = "checkpoint-", "checkpoint_", "step_", ""
 
@@ -80,11 +83,20 @@ class SaveStateHooks:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Accelerate's own files are large, so they are written only for hooks that need them."""
         if self._holds(state):
-            return None
+            return self._say_skipped(state)
         if not any(added for _, added in state["weights"]):
             with contextlib.suppress(Exception):
                 return self._load(state, whole=False)
         return self._load(state, whole=True)
+
+    def _say_skipped(self, state: dict[str, Any]) -> None:
+        """Hooks that save nothing may be there to read a count from the folder's name."""
+        if not (state["files"] or any(added for _, added in state["weights"])):
+            log.warning(
+                "The hooks of load_state were not run, since those of save_state write nothing. If "
+                "one sets a variable of the loop, such as a count from the folder's name, this "
+                "worker lacks it. Keep it in an object given to register_for_checkpointing."
+            )
 
     def _holds(self, state: dict[str, Any]) -> bool:
         """Whether the hooks save the same here, in a folder of that name. A load may be lossy."""
