@@ -28,7 +28,8 @@ processes. So it would refuse sound workers, for floats and for integers alike.
 The last pair gives the same gradients if the model ignores its padding, and is other data if 0 is a word. The reads are the same in both, so no rule on reads is right in both.
 A name for the data is the program's word, and would be the same on a machine with a stale copy.
 
-**Why it is a limit.** Plain DDP trains on whatever each rank reads, too. The manual says so under Limits.
+**What is done.** `Sampler(fingerprint=...)` takes the program's word for its data, such as the hash of a manifest that lies with the shards. A joiner with another, or with none where the run has one, is refused before it loads anything.
+A restore takes on a new fingerprint and keeps its place in the epoch, since mending one file changes the hash. Without one, only the lengths are compared, and plain DDP compares nothing.
 
 **Test.** `tests/torch/test_limits.py::test_a_worker_with_other_samples_under_the_same_indices_trains_on_them` and `test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.
-`tests/known/test_training.py` has the expected failure.
+`tests/torch/data/test_fingerprints.py` tests the fingerprint.

@@ -19,8 +19,12 @@ from swarmfill.state import restoring
 
 log = logging.getLogger(__name__)
 
+_DEFAULTS: dict[str, Any] = {"fingerprint": None}
+"""The settings that a stored state may lack."""
+
 
 def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
+    settings = _DEFAULTS | dict(settings)
     return {
         **settings,
         "made_with": dict(settings),  # `apply` may change the others, such as to stop early.
@@ -51,7 +55,8 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
     if "quarantine" in saved:
-        return copied(saved) | {key: list(saved.get(key, ())) for key in ("parts", "aside")}
+        state = _DEFAULTS | copied(saved) | {"made_with": _DEFAULTS | saved["made_with"]}
+        return state | {key: list(saved.get(key, ())) for key in ("parts", "aside")}
     settings, values, unused = old_samplers.read(saved, seed)
     state = first_state(settings) | copy.deepcopy(values)
     pool = BatchPool(state, SampleOrder(state))

@@ -6,6 +6,7 @@ import copy
 import itertools
 import logging
 import operator
+import reprlib
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 
 _MOST_STEPS_WAITING = 4
 """If so many steps' batches have failed everywhere, no further fresh ones are tried."""
+_LONGEST_FINGERPRINT = 256
 
 
 class Batch(list[int]):
@@ -50,7 +52,7 @@ class Sampler:
 
     Put `state` in the replicated state, and call `advance` in `apply`. A share is the `inner_steps`
     batches that one worker trains on for one step of the group. A batch that was not used is handed
-    out again.
+    out again. A worker whose `fingerprint` of the data differs from the run's is refused.
     """
 
     def __init__(
@@ -62,8 +64,9 @@ class Sampler:
         shuffle: bool = True,
         seed: int = 0,
         inner_steps: int = 1,
+        fingerprint: str | None = None,
     ) -> None:
-        self.length = _whole("length", length)
+        self.length, self.fingerprint = _whole("length", length), _checked(fingerprint)
         self._settings: dict[str, Any] = {
             "length": self.length,
             "batch_size": _whole("batch_size", batch_size),
@@ -71,6 +74,7 @@ class Sampler:
             "shuffle": bool(shuffle),
             "seed": _whole("seed", seed, least=0),
             "inner_steps": _whole("inner_steps", inner_steps),
+            "fingerprint": fingerprint,
         }
         self._named = self._settings
         self.state = resuming.first_state(self._settings)
@@ -95,6 +99,7 @@ class Sampler:
     def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
+        self._require_fingerprint()
         self._name_replaced()
         return self._indices(self.span(rank, size, self._asked_for(inner_step)))
 
@@ -304,6 +309,13 @@ class Sampler:
                 f"{state['length']:,}. No sample was taken. Give every worker the same data set."
             )
 
+    def _require_fingerprint(self) -> None:
+        if (theirs := self.state["fingerprint"]) != self.fingerprint:
+            raise ConfigError(
+                f"This worker's data has the fingerprint {self.fingerprint!r}, and the run's has "
+                f"{theirs!r}. No sample was taken. Give every worker the same data set."
+            )
+
 
 def _outcomes(update: Update, applied: bool) -> Iterator[tuple[int, str, Note | None]]:
     """Each rank that gave a gradient, its name, and why that was not used, if it was not."""
@@ -317,3 +329,13 @@ def _whole(name: str, value: int, least: int = 1) -> int:
     if not (hasattr(value, "__index__") and least <= value < 1 << 63):
         raise ConfigError(f"{name} must be a whole number from {least} to 2**63 - 1, not {value!r}")
     return operator.index(value)
+
+
+def _checked(fingerprint: str | None) -> str | None:
+    fits = isinstance(fingerprint, str) and 0 < len(fingerprint) <= _LONGEST_FINGERPRINT
+    if fingerprint is not None and not (fits and fingerprint.isprintable()):
+        raise ConfigError(
+            f"fingerprint must be printable text of 1 to {_LONGEST_FINGERPRINT} characters, such "
+            f"as a hash's hexdigest(), not {reprlib.repr(fingerprint)}"
+        )
+    return fingerprint

@@ -243,7 +243,8 @@ class Worker:
     def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
         """Yields this worker's batches until the sampler is done. Call `commit` once for each.
 
-        `options` are those of `DataLoader`, such as `num_workers` and `collate_fn`.
+        `options` are those of `DataLoader`, such as `num_workers` and `collate_fn`. A sample that
+        is None is a failed read, unless `filters=True` says that the data set drops it on purpose.
         """
         sampler = require_sampler(self._training)
         loader = Loader(sampler, dataset, options, seen=self._seen)
@@ -437,7 +438,7 @@ def named(name: str, given: T | Sequence[T] | None, kind: type[T]) -> dict[str, 
 
 def sampler_entries(
     sampler: Sampler | None, inner_steps: int | None
-) -> tuple[dict[str, Sampler], dict[str, float]]:
+) -> tuple[dict[str, Sampler], dict[str, object]]:
     """What a sampler adds to a `TorchState`'s objects and settings."""
     if sampler is None:
         return {}, {}
@@ -445,7 +446,10 @@ def sampler_entries(
         raise ConfigError(f"sampler must be a swarmfill.Sampler, not {type(sampler).__name__}")
     if inner_steps not in (None, sampler.state["inner_steps"]):
         raise ConfigError(f"make the sampler with inner_steps={inner_steps}")
-    return {"sampler": sampler}, {"the sampler's length": sampler.length}
+    settings: dict[str, object] = {"the sampler's length": sampler.length}
+    if sampler.fingerprint is not None:
+        settings["the data's fingerprint"] = sampler.fingerprint
+    return {"sampler": sampler}, settings
 
 
 def require_sampler(training: Training) -> Sampler:

@@ -53,6 +53,7 @@ class Group:
     one worker with `found` starts the run, and waits for so many. `config` is `Config.load()` by
     default, and `options` are those of `Replica`. With `allow_stale_callbacks`, a joiner or a
     resume goes on although the state of one of the program's callbacks is missing or lacks steps.
+    `filters` is as for `Worker.batches`, and `fingerprint` as for `Sampler`.
     """
 
     def __init__(
@@ -62,6 +63,8 @@ class Group:
         found: bool = False,
         config: Config | None = None,
         allow_stale_callbacks: bool = False,
+        filters: bool = False,
+        fingerprint: str | None = None,
         **options: Any,
     ) -> None:
         if not isinstance(size, int) or size < 1:
@@ -70,6 +73,7 @@ class Group:
             raise ConfigError("a Group makes its sampler from the data loader, so leave it out")
         self.size, self.founds, self.options = size, found, options
         self.config, self._allow_stale = config or Config.load(), allow_stale_callbacks
+        self._filters, self._fingerprint = filters, fingerprint
         self.replica: PlannedReplica
         self.worker: Worker
         """Both are there once the training has begun."""
@@ -149,6 +153,7 @@ class Group:
             epochs=None if epochs is None else math.ceil(epochs),
             shuffle=_shuffles(loader, epochs),
             seed=seed,
+            fingerprint=self._fingerprint,
         )
         self._order = loader.batch_sampler.sampler
         self._subclassed = loader if iterates and passing.is_own(loader) else None
@@ -188,7 +193,9 @@ class Group:
         self.replica.begin_epoch()
         self.draw_alike()
         self.share = None
-        self._shares: Iterator[Any] = self.worker.batches(self._dataset, **self._loading)
+        self._shares: Iterator[Any] = self.worker.batches(
+            self._dataset, filters=self._filters, **self._loading
+        )
 
     def next_share(self) -> list[Micro] | None:
         """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
