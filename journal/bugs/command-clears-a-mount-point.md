@@ -1,6 +1,6 @@
 # A command that empties a mount point deletes the spare copy too
 
-Subject: Connectors. Rank 2. Limit.
+Subject: Connectors. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by.** A model, as what [the fix for hooks](hook-clears-a-mount-point.md) leaves.
 
@@ -8,5 +8,3 @@ Subject: Connectors. Rank 2. Limit.
 
 **Why it is a limit.** The mount is the only storage that the writer and the machine that resumes are known to share. Once the command has emptied it, and the writer is killed, it equals one that was never saved to. No resume can tell the two apart.
 A folder inside the mount has none of this.
-
-**Test.** `tests/known/test_tools_folders.py::test_a_command_that_clears_a_mount_point_leaves_the_checkpoint_before`

@@ -1,6 +1,6 @@
 # After a fine-tune with a closed job's settings, that job must be restored by hand
 
-Subject: Operators. Rank 3. Limit.
+Subject: Operators. Rank 3. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** an independent test, by a model.
 
@@ -12,4 +12,4 @@ Subject: Operators. Rank 3. Limit.
 
 **Why it stays.** That story and the fine-tune make the same calls with the same settings, and leave the same files. Only a person knows which was meant. The job now names both choices, and the changelog says to give a side job its own port and `handover_folder`.
 
-**Test.** `tests/ops/test_going_back.py::test_a_run_that_saved_only_elsewhere_makes_the_job_ask`, and an expected failure in `tests/known/test_handovers.py`
+**Test.** `tests/ops/test_going_back.py::test_a_run_that_saved_only_elsewhere_makes_the_job_ask`

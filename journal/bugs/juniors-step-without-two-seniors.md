@@ -1,6 +1,6 @@
 # Juniors of another program took the run while the two longest-serving jurors were silent
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** runs of fresh seeds, by a model: 910007516 at 01f64e6, and 1100049327 at 8c04624.
 

@@ -1,6 +1,6 @@
 # Losing the largest hidden lab while the only open member hangs stops the run
 
-Subject: Group. Rank 1. Limit.
+Subject: Group. Rank 1. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found as** the cost of [giving that lab the votes](small-lab-takes-the-votes-during-a-hang.md). One member is open, and labs of two
 and four are hidden. The open one's trainer hangs for 25 s, and the lab of four dies 10 s into that. No step follows, even after the hang.

@@ -1,6 +1,6 @@
 # The rounding error of a worker's last offers is lost when it goes
 
-Subject: Training. Rank 2. Limit.
+Subject: Training. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** a model's reading of [an earlier fix](streaming-loses-used-samples.md), which admitted it.
 
@@ -19,5 +19,3 @@ So the samples count once, with less noise than [every sum](sum-rounds-the-light
 
 **Tried.** A worker that leaves in good order could go on offering without training. On the rule alone, each further round left a fifteenth of the error at 4 bits and a third at 2, and never none.
 That would add a round to every leave, which a preemption does not allow.
-
-**Test.** `tests/known/test_training.py::test_a_workers_last_offer_arrives_without_a_rounding_error`

@@ -1,6 +1,6 @@
 # The note of a late gradient reaches nobody
 
-Subject: Group. Rank 4. Limit.
+Subject: Group. Rank 4. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** an independent record of clients under faults, by a model. The manual said that every
 worker's `apply` gets a note even if its gradient is left out. That holds only for gradients that
@@ -27,4 +27,4 @@ the run's last step would then take one more step alone, and end with other weig
 still holds for another step, and it has the fact that it needs: a note reaches every `apply` or none, its own included.
 
 **Test.** `tests/worker/test_notes.py::test_a_late_note_reaches_nobody_and_its_sender_can_tell_and_give_it_again`
-shows that. `tests/known/test_late_notes.py` has the expected failure.
+shows that.

@@ -1,6 +1,6 @@
 # A misbuilt newcomer sets the gradients' length while the founder has yet to give any
 
-Subject: Group. Rank 2. Limit.
+Subject: Group. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
 model. The founder gave `None` for its first 30 steps. The only other member gave a wrong length, which became

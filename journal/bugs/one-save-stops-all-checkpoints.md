@@ -1,6 +1,6 @@
 # With room for two checkpoints, one `worker.save` ends all saving
 
-Subject: Operators. Rank 2. Limit.
+Subject: Operators. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by.** An independent test of the fixes, by a model.
 
@@ -26,5 +26,4 @@ the steps whose root two members had vouched for. With a state of 1 MB that was 
 With 400 MB it was none of 100, then or later, since members overwrite most steps without hashing them whole. And if one of two workers
 dies, and the other trains on and saves, no second machine has ever held that step. So some unconfirmed `FILE` can always arise, and the count above then holds.
 
-**Tests.** `tests/checkpoint/test_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`, and the expected failure
-`tests/known/test_copies.py::test_with_room_for_two_a_workers_save_stops_no_later_checkpoint`.
+**Test.** `tests/checkpoint/test_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`.

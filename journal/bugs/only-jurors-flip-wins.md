@@ -1,6 +1,6 @@
 # The only juror's flip inside `apply` beats newcomers and a lone standby
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 Found by a census of the simulator's excused runs, by a model. A bit flips in a group's only juror. The others'
 `apply` has never matched, or the only other is a standby, or they are away. They are stopped with their right
@@ -32,7 +32,6 @@ An earlier copy repairs it, and with none everybody stops before the first updat
 **Running `apply` twice** was built: while a worker is the only proven member, it copies its state, applies, puts the copy back and applies again, until two roots agree.
 On a real worker that removed a bit that flipped in the third update. But the program's `apply` was called 13 times for 6 updates, and whatever it did outside the state was doubled. Programs log, count and save there, and `after_step` runs there.
 That is a wrong answer in every run's first steps, against a rare one, so it was not kept.
-`tests/known/test_states.py::test_a_flip_inside_the_only_members_apply_is_repaired_from_its_standby` is expected to fail.
 
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer`
 

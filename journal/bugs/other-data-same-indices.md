@@ -1,6 +1,6 @@
 # Workers with other samples under the same indices are not found out
 
-Subject: Training. Rank 2. Limit.
+Subject: Training. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 Found by a reading of the project's own record, by a model. Only the data set's length is compared. A digest of a few samples would differ
 between sound workers whose augmentation or decoding does.

@@ -1,6 +1,6 @@
 # A count that a loop keeps only in its checkpoints' names does not reach a joiner
 
-Subject: Connectors. Rank 2. Limit.
+Subject: Connectors. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by.** A model, as what [the fix for steps](joiners-hook-reads-an-old-step.md) leaves.
 

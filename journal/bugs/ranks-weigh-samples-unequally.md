@@ -1,6 +1,6 @@
 # Ranks with unequal shares of a batch count their samples unequally
 
-Subject: Training. Rank 2. Limit.
+Subject: Training. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 Found by an independent test of the adapter, by a model. DDP and FSDP2 average the ranks during the backward pass, before `commit` is told
 their weights.
@@ -19,4 +19,4 @@ Each mends one program and spoils the other in silence. Repeating also gives a r
 **Why it is a limit.** The adapter gets the same calls from both programs, so it cannot choose. Only equal shares of different samples serve both, and an epoch whose length is no multiple of the ranks has none.
 To refuse such a `batch_size` would refuse the careful program, and miss an epoch's last batch. `batches` warns once, which is no fix.
 
-**Test.** `tests/torch/test_limits.py::test_ranks_with_unequal_shares_of_a_batch_count_samples_as_plain_ddp_does`, the test after it, and `tests/known/test_adapter.py::test_ranks_with_unequal_shares_count_each_sample_alike`.
+**Test.** `tests/torch/test_limits.py::test_ranks_with_unequal_shares_of_a_batch_count_samples_as_plain_ddp_does`, and the test after it.

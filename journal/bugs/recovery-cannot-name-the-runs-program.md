@@ -1,6 +1,6 @@
 # `recover` cannot say which of two programs is the run's, and the larger camp may be wrong
 
-Subject: Group. Rank 2. Limit.
+Subject: Group. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** a run of fresh seeds, by a model: seed 772001896. It fails at 01f64e6 too.
 

@@ -1,6 +1,6 @@
 # A lone survivor's run ends without the batches on which others died by chance
 
-Subject: Training. Rank 2. Limit.
+Subject: Training. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** a model's audit of the tests. Three that were named "cost no sample" pass with 4 or 12 samples owed.
 
@@ -20,5 +20,3 @@ If it tries the batch, a fatal sample ends the last copy. If it waits for compan
 
 That file is in the temporary folder of a worker that has just been killed, and goes with its container or machine. So the attempt stakes all training since the last checkpoint on one batch, and was not kept.
 [The design entry](../owed-batches.md) has the earlier attempts.
-
-**Test.** `tests/known/test_owed_samples.py`

@@ -1,6 +1,6 @@
 # A save to a slow disk can outlast its notice
 
-Subject: Operators. Rank 2. Limit.
+Subject: Operators. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** a reading of the project's own record, by a model, as what [an earlier fix](save-is-slow-against-a-notice.md) leaves.
 
@@ -20,5 +20,4 @@ The same holds for a group of any size that goes all at once, if the storage whi
 the state holds. Shares do not change that count. They would narrow the limit where each worker has a path of its own to the storage. So would a
 single writer where all share one path, since today each writes the whole state. Neither was built. A holder on a machine that stays needs no notice.
 
-**Tests.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole`, and the expected failure
-`tests/known/test_copies.py::test_a_step_survives_a_notice_in_which_the_disk_takes_half_of_it`.
+**Test.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole`.

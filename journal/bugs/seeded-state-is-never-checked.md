@@ -1,6 +1,6 @@
 # One donor's ruined seeded state reached joiners
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 Found by a review of the project's own record, by a model. Seeded state differs by worker, so no two copies
 can be compared. The PyTorch adapter and `pull` noticed values that are not finite, and a join of a tree did not.
@@ -14,4 +14,4 @@ At first a whole pull did not wait for a second member whose first answer was st
 
 A seal does not help, since the program writes this state at any time, and a forward pass can change a single bit of it. Damage that comes from a flip in the replicated state [is undone](repair-keeps-ruined-statistics.md).
 
-**Test.** `tests/transfer/test_seeded.py`, whose `test_nor_does_finite_damage_reach_a_joiner` is an expected failure, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.
+**Test.** `tests/transfer/test_seeded.py`, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.

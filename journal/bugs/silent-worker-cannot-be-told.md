@@ -1,6 +1,6 @@
 # A lost worker that nobody can reach still accepts a revoked name
 
-Subject: Operators. Rank 2. Limit.
+Subject: Operators. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** an independent test, by a model.
 

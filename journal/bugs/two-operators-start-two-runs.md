@@ -1,6 +1,6 @@
 # Two operators whose calls share no survivor start two runs
 
-Subject: Operators. Rank 2. Limit.
+Subject: Operators. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** the project's own record of recovery. Each recovers the run from its own side of a
 partition, and the two runs never meet.

@@ -1,6 +1,6 @@
 # A survivor that the group had stopped waiting for lacks the last steps
 
-Subject: Group. Rank 2. Limit.
+Subject: Group. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by** a model, while it fixed [the loss of a step beside slow heirs](leavers-killed-before-slow-heirs-hear.md).
 
@@ -19,5 +19,3 @@ out within it:
 What remains is a notice too short for both, a program that is killed without closing its worker, or a disk that goes with its machine.
 Writing each update to disk before it is confirmed would cover the first two, but an update is of use only with the state before it and the
 program's `apply`, and the guarantees leave the loss of all copies to checkpoints. That was not built.
-
-**Test.** `tests/lab/simulator/test_last_step.py::test_a_kill_loses_nothing_that_was_still_queued` is an expected failure.

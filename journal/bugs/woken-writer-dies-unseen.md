@@ -1,6 +1,6 @@
 # An earlier run's writer on a suspended machine can wake, write and die unseen
 
-Subject: Connectors. Rank 2. Limit.
+Subject: Connectors. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by.** [The entry on the tools' checkpoints](../tools-checkpoints.md) foresaw it, and an independent test, by a model, showed it with the writes ordered by hand.
 
@@ -27,4 +27,4 @@ An earlier run's mark stays for good. So each writer also holds a lock, which ou
 To leave the folder unfinished instead would lose every later checkpoint there, since a dead writer's mark stays for the whole run.
 
 **Test.** `tests/torch/integrations/test_writers.py::test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code`, `test_a_file_that_cannot_be_checked_beside_a_dead_writer_is_not_resumed_unasked` and `test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too`.
-Also `test_an_earlier_runs_paused_writer_that_wakes_and_dies_spoils_no_save` there, and `tests/known/test_tools_folders.py::test_an_earlier_runs_writer_that_has_lost_its_lock_spoils_no_save`.
+Also `test_an_earlier_runs_paused_writer_that_wakes_and_dies_spoils_no_save` there.

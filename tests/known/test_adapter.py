@@ -33,11 +33,6 @@ def counts_of_samples(config):
     return bare.weight[0].tolist()
 
 
-@known("ranks-weigh-samples-unequally")
-def test_ranks_with_unequal_shares_count_each_sample_alike(lab):
-    assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 3)
-
-
 @known("data-write-on-every-worker-is-not-refused", pytest.fail.Exception)
 def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
     model, teacher = torch.nn.Linear(3, 1), torch.nn.Linear(3, 1)

@@ -66,17 +66,6 @@ def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
     assert fit(group(), loader=timed_loader(data, data)).seen
 
 
-@known("own-count-in-a-folders-name")
-def test_the_name_for_a_joiners_hooks_has_the_loops_own_count(group):
-    def turn(loop, batch):
-        loop.usual(batch)
-        if loop.index == 3:
-            loop.accelerator.save_state(f"state_{loop.index}")
-
-    (loop := Loop(group())).run(turn, epochs=1)
-    assert SaveStateHooks(loop.accelerator).state_dict()["naming"][0] == f"state_{loop.index - 1}"
-
-
 @known("own-averaging-hook-refuses-joiners", ConfigError)
 def test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined(group):
     (joiner := group()).founds = False
@@ -87,13 +76,3 @@ def test_a_lone_worker_whose_average_has_its_own_hook_can_be_joined(group):
 @known("validation-sees-the-epochs-own-update")
 def test_an_average_over_epochs_is_validated_before_its_update_as_under_lightning(group):
     assert fit(group(), callback=Averaged).seen == fit(None, callback=Averaged).seen
-
-
-@known("own-count-in-a-folders-name")
-def test_a_loading_hook_reads_the_step_although_the_saving_hooks_keep_nothing(group):
-    (loop := Loop(group())).run(epochs=1)
-    given = []
-    loop.accelerator.register_save_state_pre_hook(lambda *_: None)
-    loop.accelerator.register_load_state_pre_hook(lambda _, folder: given.append(folder))
-    (hooks := SaveStateHooks(loop.accelerator)).load_state_dict(hooks.state_dict())
-    assert given

@@ -8,7 +8,6 @@ import pytest
 import swarmfill
 from swarmfill.ops import handover
 from tests.ops.runs import run as run
-from tests.ops.waiters import StillWaiting
 from tests.ops.waiters import alone as alone
 
 
@@ -22,13 +21,3 @@ def test_the_check_of_room_counts_different_folders_on_one_volume(tmp_path, monk
         for name in "abcabc":
             config = swarmfill.Config(credentials=tmp_path, handover_folder=tmp_path / name)
             handover.prepare(config, name, view, enlists=False)
-
-
-@pytest.mark.xfail(reason="fine-tune-gives-up-the-main-job.md", strict=True, raises=StillWaiting)
-def test_a_job_restarts_by_itself_after_a_fine_tune_with_its_settings(run, alone, tmp_path):
-    with run.found("a") as worker:
-        early = worker.save(tmp_path / "early")
-        worker.commit([1.0])
-        worker.save(run.file)
-    swarmfill.found({}, id, alone, step=swarmfill.restore({}, early)).close()
-    assert swarmfill.should_restore(alone, run.file)

@@ -8,7 +8,6 @@ from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
     at_rest,
     flip,
-    flip_in_apply,
     gaps_s,
     group,
     keeps_its_first_state,
@@ -24,34 +23,12 @@ def known(reason, strict=True):
     return pytest.mark.xfail(reason=reason, raises=(AssertionError, Violation), strict=strict)
 
 
-@known("The roots are those of a misbuilt standby.")
-def test_a_flip_inside_the_only_members_apply_is_repaired_from_its_standby():
-    world = group("a")
-    world.join(Host("spare"), standby=True)
-    take_steps(world, 8)
-    flip_in_apply(world, "w0")
-    world.timeline.run(10)
-    assert world.live() and keeps_its_first_state(world)
-
-
 @known("It looks like the program's own change.")
 def test_a_lone_worker_does_not_train_on_a_flipped_bit():
     at_rest(world := group("a"))
     flip(world, "w0")
     world.timeline.run(5)
     assert not any(each.training for each in world.live()) or keeps_its_first_state(world)
-
-
-@known("The leader sees what it would see if the seniors had died.")
-def test_juniors_of_another_program_take_no_step_while_two_seniors_are_paused():
-    at_rest(world := group("aaaaa"))
-    step, (*seniors, c, d, e) = view(world).step, view(world).proven_members
-    for name in (c, d, e):
-        world.workers[name].differs_at = step + 1
-    for name in seniors:
-        world.pause(name, 30)
-    world.timeline.run(20)
-    assert view(world).step <= step + 1
 
 
 @known("It waits for parts that later joiners are to fetch.", strict=False)

@@ -37,19 +37,6 @@ class Program:
             worker.commit()
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/failed-step-leaves-no-exact-state.md",
-    raises=swarmfill.WorkerClosed,
-    strict=True,
-)
-def test_a_whole_step_can_be_saved_after_the_hook_has_raised(configs, tmp_path):
-    program = Program(fails=id)
-    with program.replica.found(configs[0]) as worker:
-        with pytest.raises(ZeroDivisionError):
-            program.run(worker)
-        assert swarmfill.restore(Program().replica.state, worker.save(tmp_path / "saved")) in (2, 3)
-
-
 def test_the_saved_run_goes_on_as_if_the_hook_had_never_raised(configs, tmp_path):
     """From its last checkpoint, as under the plain `Trainer` below."""
     programs, mended, sound = [Program(fails=id) for _ in "ab"], Program(), Program()

@@ -63,11 +63,3 @@ def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(
 @pytest.mark.parametrize("donors", [1, 3])
 def test_a_nan_that_every_donor_has_is_the_programs(tmp_path, donors):
     assert np.isnan(pulled(tmp_path, *[np.nan] * donors)).all()
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/seeded-state-is-never-checked.md", raises=AssertionError, strict=True
-)
-def test_nor_does_finite_damage_reach_a_joiner(tmp_path, monkeypatch):
-    monkeypatch.setattr(join.Join, "_may_describe", lambda _, member: member.name == "a")
-    assert (pulled(tmp_path, 1.5, 1.0) == 1.0).all()

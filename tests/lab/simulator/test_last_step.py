@@ -252,14 +252,3 @@ def test_a_leaver_soon_tells_its_trainer_if_nobody_who_stays_has_its_step(others
     world.leave("w0")
     world.timeline.run(1.5)
     assert said(f"Lingering(held_step={step - 1})") == ([] if others else ["w0"])
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/unawaited-heir-lacks-the-last-steps.md", raises=AssertionError, strict=True
-)
-def test_a_kill_loses_nothing_that_was_still_queued():
-    world = group("a", update_bytes=4_000_000)
-    spare, step = with_a_slow_standby(world, 0.01)
-    world.kill("w0")
-    world.timeline.run(20)
-    assert spare.step >= step
