@@ -1,7 +1,8 @@
 # Bugs
 
 One entry for each bug: who found it, how it showed, its cause, the fix or what was tried, what that cost, and its test.
-[The README](../../README.md#known-issues) lists the open ones for users.
+[The README](../../README.md#known-issues) and [the manual](../../docs/known-issues.md) list those that are open or limits.
+A closed one has a proof that it cannot be fixed, or loses nothing, and [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 | rank | meaning |
 | --- | --- |
@@ -32,7 +33,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Dead voters were not replaced while the other voters' uplinks were full](vote-waits-behind-a-gradient.md) | Fixed |
 | 1 | [Leavers kept their votes until slow gradients had crossed, so the end of their notice stopped the run](leavers-outstay-their-notice.md) | Fixed |
 | 1 | [Leavers were killed before heirs on slow downlinks had the votes or the last step](leavers-killed-before-slow-heirs-hear.md) | Fixed |
-| 1 | [Losing the largest hidden lab while the only open member hangs stops the run](largest-lab-dies-during-a-hang.md) | Limit |
+| 1 | [Losing the largest hidden lab while the only open member hangs stops the run](largest-lab-dies-during-a-hang.md) | Closed |
 | 1 | [Of two members, a busy voter resigned in favor of one that had just died](busy-voter-hands-the-run-to-the-dead.md) | Fixed |
 | 1 | [One failed link to the proposer stopped a lone worker](one-link-stops-a-lone-worker.md) | Fixed |
 | 1 | [Restarted workers counted as the dead voters whose addresses they had](restarted-workers-block-recover.md) | Fixed |
@@ -58,18 +59,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A learner never asks a member that has stalled, although that member waits for it](learner-shuns-a-stalled-leader.md) | Fixed |
 | 2 | [A leaver kept no file of a step that had yet to reach those who stay](leaver-kept-no-file-of-an-unheard-step.md) | Fixed |
 | 2 | [A lone worker that was restarted under its name was never in `departed`](restarted-lone-worker-never-departs.md) | Fixed |
-| 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Limit |
+| 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Closed |
 | 2 | [A newcomer that lacked descriptors accused all voters, and became the only one](one-accuser-takes-every-vote.md) | Fixed |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
 | 2 | [A small region on more machines held most of the votes](small-region-holds-the-majority.md) | Fixed |
 | 2 | [A standby that led crashed just after every trainer had died](leader-crashes-with-no-ranked-member.md) | Fixed |
 | 2 | [A sum in stripes went unchecked if one checksum was missing](sum-without-a-checksum-goes-unchecked.md) | Fixed |
-| 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Limit |
+| 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Closed |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
 | 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Fixed |
 | 2 | [While a founding waited for latecomers, only the founder voted](founder-votes-alone-while-it-waits.md) | Fixed |
-| 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Limit |
+| 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Closed |
 | 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
@@ -152,7 +153,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [One of three members that could not receive the updates pulled again and again](slow-third-member-pulls-in-a-loop.md) | Fixed |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
-| 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Limit |
+| 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Closed |
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
@@ -231,13 +232,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
 | 2 | [In about one simulated run in 12,000, flipped bits and other faults defeat the audit](fresh-seeds-fail.md) | Open |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
-| 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Limit |
+| 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Closed |
 | 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |
-| 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
+| 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Closed |
 | 2 | [Partly loaded memory passed for whole if the program cut it into other arrays](recut-memory-hides-a-partial-load.md) | Fixed |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
-| 2 | [The only juror's flip inside `apply` beats newcomers and a lone standby](only-jurors-flip-wins.md) | Limit |
+| 2 | [The only juror's flip inside `apply` beats newcomers and a lone standby](only-jurors-flip-wins.md) | Closed |
 | 2 | [The senior juror copied another program's state, and made it the run's](senior-lends-its-seat-to-a-copy.md) | Fixed |
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
@@ -308,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A wrong declaration of parts costs a joiner three pulls](healed-group-leaves-a-worker-out.md) | Open |
 | 4 | [After any excuse, the simulator's judge no longer checked the repairs of parts](judge-excuses-every-later-part-repair.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
+| 4 | [Huge pages were taken to have 2 MiB](huge-pages-of-512-mib.md) | Fixed |
 | 4 | [Joiners under a small budget waited 10 s for each other](joiners-wait-for-each-others-room.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
 | 4 | [The judge counts a worker and its copy as two voices](judge-counts-a-chain-of-copies-as-two-voices.md) | Fixed |
@@ -390,6 +392,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [`take-over` counted used votes again](take-over-counts-used-votes-again.md) | Fixed |
 | 1 | [`take-over` erased a vote that had been sent](take-over-erases-a-vote.md) | Fixed |
 | 1 | [`take-over` missed a run that began while it asked its question](take-over-misses-a-run-begun-at-its-prompt.md) | Fixed |
+| 1 | [`torchrun` killed a saving worker after 30 s](torchrun-kills-a-saving-worker.md) | Fixed |
 | 1 | [`train.py` accepted a checkpoint address that it could not save to](kept-manifest-as-checkpoint-loses-every-step.md) | Fixed |
 | 1 | [`worker.save` deleted files that `pull --keep` had been told to keep](save-deletes-kept-checkpoints.md) | Fixed |
 | 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
@@ -410,7 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
 | 2 | [A late save to a bucket returned a URL that was not there](late-saves-url-was-missing-once.md) | Fixed |
 | 2 | [A lost founder that returned after a take-over could start a second run](lost-founder-founds-after-a-take-over.md) | Fixed |
-| 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Limit |
+| 2 | [A lost worker that nobody can reach still accepts a revoked name](silent-worker-cannot-be-told.md) | Closed |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
 | 2 | [A notice during a handover's failing save left no rescue file](notice-in-a-failing-handover-save.md) | Fixed |
 | 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
@@ -427,7 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Limit |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
-| 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Limit |
+| 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Closed |
 | 2 | [A second restore kept a restarted run from its file](second-restore-loses-the-file.md) | Fixed |
 | 2 | [A standby could still replace a member's seeded state](standby-replaces-seeded-state-again.md) | Fixed |
 | 2 | [A standby saves its disputed copy over the checkpoint](disputed-standby-saves-over-the-checkpoint.md) | Open |
@@ -478,12 +481,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
 | 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
 | 2 | [The trials of a sweep deleted each other's rescue files](sweep-deletes-rescue-files.md) | Fixed |
-| 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Limit |
+| 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Closed |
 | 2 | [Two writers on a full disk ended all saving for good](two-writers-end-all-saving.md) | Fixed |
 | 2 | [Where a folder cannot be synced, a handover ended the run and nobody saved](handover-needs-a-folder-sync.md) | Fixed |
 | 2 | [With large or tiny updates, a holder with no room never gave a stalled save up](holder-misjudges-its-backlog.md) | Fixed |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
-| 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Limit |
+| 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Closed |
 | 2 | [With room for two files, the next pull still wrote into a whole draft](whole-draft-goes-with-room-for-two.md) | Fixed |
 | 2 | [With room for two, one killed pull ended all saving](killed-pulls-link-ends-all-saving.md) | Fixed |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
@@ -532,7 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
 | 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
 | 3 | [A worker that was slow to leave ended its successor](leaving-worker-ends-its-successor.md) | Fixed |
-| 3 | [After a fine-tune with a closed job's settings, that job must be restored by hand](fine-tune-gives-up-the-main-job.md) | Limit |
+| 3 | [After a fine-tune with a closed job's settings, that job must be restored by hand](fine-tune-gives-up-the-main-job.md) | Closed |
 | 3 | [After an undo and a second upgrade, a restart waited for a checkpoint that never existed](second-upgrade-finds-a-stale-mark.md) | Fixed |
 | 3 | [After an undo, the next handover never started its run](handover-after-an-undo-never-starts.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
@@ -569,6 +572,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |
 | 4 | [A worker that left by `interrupt` was listed as killed](interrupted-worker-is-listed-as-killed.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
+| 4 | [The Slurm script gave a worker one core, and the image had no compiler for Triton](recipes-starve-a-gpu-node.md) | Fixed |
 | 4 | [The key of a lab's worker could be installed under a second name](labs-key-gets-a-bare-name.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [With long steps, a twin ended the sound member](twin-ends-the-incumbent-in-a-long-step.md) | Fixed |
@@ -653,7 +657,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
 | 2 | [A lone replacement with 100 times the rate passed for having the run's schedule](mistyped-rate-has-the-runs-digest.md) | Fixed |
-| 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Limit |
+| 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Closed |
 | 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
 | 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Limit |
 | 2 | [A new function in a `MultiplicativeLR` went on from the old one's rate](new-function-is-not-replayed.md) | Fixed |
@@ -684,6 +688,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A second `found` in one process trained a round's samples twice](founding-again-trains-samples-twice.md) | Fixed |
 | 2 | [A second `found` under streaming dropped a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Fixed |
 | 2 | [A second adapter counted the last round's batches twice](second-adapter-counts-batches-twice.md) | Fixed |
+| 2 | [A small outage that gave `None` passed for a filter](nones-pass-for-a-filter.md) | Fixed |
 | 2 | [A spike's rounding error outlasted its clipping](quantized-spike-outlasts-its-clipping.md) | Fixed |
 | 2 | [A stage under Replica never got the batches that a DiLoCo had leased](next-stage-forgets-leased-batches.md) | Fixed |
 | 2 | [A streaming `join` returns with a flipped bit that it has already found](join-returns-before-a-known-repair.md) | Fixed |
@@ -692,7 +697,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
 | 2 | [A third party's optimizer that has stepped before, and copies the weights, is zeroed by a reset](used-optimizer-with-copies-is-zeroed.md) | Limit |
-| 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Limit |
+| 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Closed |
 | 2 | [A wild worker counted in full while the others were on their first step](slow-first-steps-let-a-wild-worker-in.md) | Fixed |
 | 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Fixed |
 | 2 | [A worker that trained inside an `except` clause got a sound batch given up when it left](handled-exception-bans-a-sound-batch.md) | Fixed |
@@ -709,7 +714,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
 | 2 | [After a second `found` in one process, the DiLoCos saved only beside the checkpoint](second-found-never-takes-the-checkpoint.md) | Fixed |
 | 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
-| 2 | [After an error in a step, the run goes on only from its checkpoint or from a half-changed state](failed-step-leaves-no-exact-state.md) | Limit |
+| 2 | [After an error in a step, the run goes on only from its checkpoint or from a half-changed state](failed-step-leaves-no-exact-state.md) | Closed |
 | 2 | [After an error in the middle of an optimizer's step, no worker could save](half-a-step-cannot-be-saved.md) | Fixed |
 | 2 | [An empty joiner's `Lookahead` pulled the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Fixed |
 | 2 | [An empty joiner's `Lookahead` still shrank the model if a parameter had no gradient](empty-joiner-with-an-unused-parameter.md) | Fixed |
@@ -730,7 +735,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
 | 2 | [Failures that had outlasted one wait hid later outages for good](mended-data-hides-later-outages.md) | Fixed |
 | 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Limit |
-| 2 | [In a run's first steps, a small outage that gives `None` passes for a filter](nones-pass-for-a-filter.md) | Limit |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
@@ -746,7 +750,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Plain DiLoCo forgot that it held a missed round's work](kept-round-loses-its-weight.md) | Fixed |
 | 2 | [Quantizing made untrained weights drift in one direction](untrained-weights-drift.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
-| 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Limit |
+| 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Closed |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
 | 2 | [Samples count twice if a program edits its weights between two adapters, beside an unused parameter](edited-stage-counts-twice.md) | Fixed |
 | 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Fixed |
@@ -758,7 +762,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
-| 2 | [The rounding error of a worker's last offers is lost when it goes](last-offers-rounding-error-is-lost.md) | Limit |
+| 2 | [The rounding error of a worker's last offers is lost when it goes](last-offers-rounding-error-is-lost.md) | Closed |
 | 2 | [The sampler took a quarter of a second of each sync among 160 workers](sampler-slows-large-groups.md) | Fixed |
 | 2 | [The trials of an inner optimizer call the program's functions](trial-calls-the-programs-functions.md) | Fixed |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Fixed |
@@ -779,7 +783,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Without a sampler, a rare sample was lost with its worker's round](outsized-round-lost-without-a-sampler.md) | Fixed |
-| 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Limit |
+| 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Closed |
 | 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
 | 2 | [`Lookahead`'s slow weights in float16 followed no sync or restore](slow-weights-in-float16-are-missed.md) | Fixed |
 | 2 | [`Replica`'s checks of an optimizer called the program's functions](replicas-checks-call-the-program.md) | Fixed |
@@ -791,7 +795,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
 | 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
-| 3 | [A corrupt file with samples in most batches ends the worker after five minutes](corrupt-share-ends-workers.md) | Open |
+| 3 | [A corrupt file with samples in most batches ended the worker after five minutes](corrupt-share-ends-workers.md) | Fixed |
 | 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
 | 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
@@ -830,6 +834,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Sharing a tensor again under another strategy could crash a read](sharing-again-crashes-a-read.md) | Fixed |
 | 3 | [Some shortages of memory within a step still end their worker](some-shortages-in-a-step-end-the-worker.md) | Limit |
 | 3 | [The code has never run on a GPU, and several platforms are untried](never-run-on-a-gpu.md) | Open |
+| 3 | [Two streams of a GPU shared the dither's table without any ordering](two-streams-share-the-dither.md) | Fixed |
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
 | 3 | [Under streaming, a slow batch was taken from its trainer just as that had finished it](slow-batch-is-taken-as-it-ends.md) | Fixed |
@@ -910,8 +915,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
-| 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Limit |
-| 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Limit |
+| 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Closed |
+| 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Closed |
 | 2 | [A donor's save makes a joiner run Accelerate's stateless hooks](a-save-makes-stateless-hooks-load.md) | Fixed |
 | 2 | [A file of a killed save counted as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Fixed |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
@@ -982,7 +987,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
-| 2 | [An earlier run's writer on a suspended machine can wake, write and die unseen](woken-writer-dies-unseen.md) | Limit |
+| 2 | [An earlier run's writer on a suspended machine can wake, write and die unseen](woken-writer-dies-unseen.md) | Closed |
 | 2 | [An epoch's last step read the next epoch's samples too early](step-reads-the-next-epochs-samples.md) | Fixed |
 | 2 | [An unfinished folder was taken for the best, and the whole best was deleted](killed-writer-costs-the-best-checkpoint.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
@@ -1039,7 +1044,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
 | 3 | [After a killed writer, each save to one name needed room for three, and waited 10 s](takeover-needs-a-third-copy.md) | Fixed |
 | 3 | [An Accelerate run that had skipped a batch could not be resumed](resume-refused-after-a-skipped-batch.md) | Fixed |
-| 3 | [Another program may read a mix during or after an unfinished save in place](other-programs-read-a-mix.md) | Limit |
+| 3 | [Another program may read a mix during or after an unfinished save in place](other-programs-read-a-mix.md) | Closed |
 | 3 | [Another program may read a part or a mix of a checkpoint that the program's own code helps to write](in-place-save-shows-a-mix.md) | Fixed |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |

@@ -185,7 +185,7 @@ def test_the_manuals_loops_make_their_passes(configs, place):
     assert names["sampler"].done and names["worker"].step == 9
 
 
-def test_the_manuals_streaming_loop_ends_with_the_groups_model(configs, monkeypatch):
+def run_streaming_example(page, configs, monkeypatch):
     class Model(torch.nn.Linear):
         def forward(self, batch):
             return (super().forward(batch) - 1).square().mean()
@@ -195,6 +195,16 @@ def test_the_manuals_streaming_loop_ends_with_the_groups_model(configs, monkeypa
     names = {"swarmfill": swarmfill, "torch": torch, "dataset": torch.ones(200, 2)}
     names["build_model"] = lambda: model
     monkeypatch.setattr(swarmfill.Config, "load", lambda: configs[0])
-    exec(example("streaming.md").replace(".join(", ".found("), names)
+    exec(example(page).replace(".join(", ".found("), names)
     assert names["sampler"].done and model.weight.mean() > 0
+    return model, names
+
+
+def test_the_readmes_loop_trains(configs, monkeypatch):
+    _, names = run_streaming_example("../README.md", configs, monkeypatch)
+    assert names["worker"].step >= 4
+
+
+def test_the_manuals_streaming_loop_ends_with_the_groups_model(configs, monkeypatch):
+    model, names = run_streaming_example("streaming.md", configs, monkeypatch)
     assert torch.equal(model.weight, names["replica"].synced()["weight"].float())
