@@ -9,7 +9,7 @@ from swarmfill.descent import Origin, choosing, continuing
 from swarmfill.ops import notes
 from swarmfill.ops.handover import note_entered
 from tests.checkpoint.folders import run_id
-from tests.ops.machines import FIRST, outcome
+from tests.ops.machines import FIRST, Machine, outcome
 from tests.ops.machines import pair as pair
 from tests.ops.runs import run as run
 
@@ -92,3 +92,22 @@ def test_a_fast_clock_does_not_put_a_checkpoint_of_22d16f27_ahead_of_its_handove
     a, _ = pair
     a.save("q", 5, at_s=900), a.hand_over(9)
     assert "Nothing tells" in outcome(pair)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_different_states_of_one_step_are_a_persons_choice(pair, order):
+    a, b = pair
+    a.save("r", 47, value=1.0), b.save("r", 47, value=2.0, at_s=2)
+    reason = str(outcome(pair[::order]))
+    assert "differ" in reason and str(a.file) in reason and str(b.file) in reason
+    damage(b.file)
+    assert outcome(pair[::order]) == 47
+
+
+def test_two_workers_saves_outvote_a_third_but_two_copies_of_one_save_do_not(run, pair):
+    (a, b), c = pair, Machine(run, "c")
+    a.save("r", 47, value=1.0), b.save("r", 47, value=2.0, at_s=2)
+    shutil.copy(b.file, c.file)
+    assert "differ" in str(outcome([a, b, c]))
+    c.file.unlink(), c.save("r", 47, value=2.0, at_s=3)
+    assert outcome([a, b, c]) == 47

@@ -158,10 +158,12 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
     last = [x for x in usable if not any(is_later(each, x.state) for each in distinct)] or usable
     best = max(last, key=lambda each: _worth(each, last), default=None)
     rivals = [x for x in last if best and _course(x) != _course(best) and not _is_same(x, best)]
+    tied = [x for x in last if best and not _is_same(x, best) and _is_tied(x, best, last)]
     alike = [each for each in usable if best and _is_same(each, best)]
     chosen = max(alike, key=lambda each: each.fitness, default=None)
     # Reading a checkpoint through takes long, so the rest are read only if one has a flaw.
-    needed = held if any(each.flaws != Flaws() for each in held) else [chosen, *rivals[:1]]
+    has_flaw = any(each.flaws != Flaws() for each in held)
+    needed = held if has_flaw else [chosen, *(rivals or tied)[:1]]
     readers = {x.key: x for x in sorted(filter(None, needed), key=lambda each: each.fitness)}
     if unread := [each for each in readers.values() if each.state.flaws is None]:
         return Decision(f"{unread[0]}, and is checking it", unread=unread)
@@ -182,6 +184,11 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
         return Decision(
             f"{chosen}, and {rivals[0]}, of another run. Nothing tells which run you want, so move "
             "away the checkpoint that you give up"
+        )
+    if tied:
+        return Decision(
+            f"{chosen}, and {tied[0]}, but the two differ. A bit may have flipped in one, and "
+            "nothing tells in which, so move away the one that you give up"
         )
     current = (x for x in usable if x.state.role == "current" and _are_related(x, chosen))
     if sound := [each for each in current if each.flaws.infinite < chosen.flaws.infinite]:
@@ -221,9 +228,18 @@ def _is_ruined(one: Held, others: Iterable[Held]) -> bool:
 
 
 def _worth(one: Held, others: Sequence[Held]) -> tuple[object, ...]:
-    """Copies of one step can differ, if a bit has flipped in one."""
-    alike = sum(_is_same(one, each) and each.state.role != "beside" for each in others)
-    return one.state.step, one.state.confirmed, alike, one.fitness
+    return *_evidence(one, others), one.fitness
+
+
+def _evidence(one: Held, others: Sequence[Held]) -> tuple[int, bool, int]:
+    """States of one step can differ, if a bit has flipped in one. A save counts once, however
+    many machines see it or have a copy of it."""
+    saves = {x.state.time_ms for x in others if _is_same(one, x) and x.state.role != "beside"}
+    return one.state.step, one.state.confirmed, len(saves)
+
+
+def _is_tied(one: Held, other: Held, others: Sequence[Held]) -> bool:
+    return _evidence(one, others) == _evidence(other, others)
 
 
 def _is_same(one: Held, other: Held) -> bool:
