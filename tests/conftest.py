@@ -64,7 +64,7 @@ def own_temporary_folder():
 def same_start():
     """Which tests a process has run before differs from one run to the next, and must not count."""
     seed_everything()
-    for remembered in (ancestry._held, notice._open, revocation.restored, tree._began_as):
+    for remembered in (ancestry._records, notice._open, revocation.restored, tree._began_as):
         remembered.clear()
     starts._declared.clear()
     if torch := sys.modules.get("torch"):

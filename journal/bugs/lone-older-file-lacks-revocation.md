@@ -11,7 +11,7 @@ accepted until a worker or a command brings it.
 
 **Why no fix is possible.** Take two runs that are the same up to a checkpoint, and revoke a name afterwards in only one.
 A founder with that file, older credentials and no live neighbor sees the same bytes in both, and must accept the name in
-the other. Every copy that it can reach is used: the file, the files beside it, its credentials, its neighbors, and each
+the other. Every copy that it can reach is used: the file, the files beside it, its credentials, [its neighbors](founder-ignores-waiting-machines-revocations.md), and each
 later joiner, `pull` and `recover`. Only a central list or short-lived certificates could add evidence, and the design has
 neither.
 

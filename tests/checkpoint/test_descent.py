@@ -1,8 +1,10 @@
 """Saves rank runs by their recorded descent, whatever the clocks say."""
 
+import gc
 import random
 import shutil
 import time
+import weakref
 from types import SimpleNamespace
 
 import msgspec
@@ -86,6 +88,57 @@ def test_a_teacher_of_the_same_step_does_not_become_the_ancestor(run, tmp_path):
     swarmfill.restore({"w": np.zeros(1)}, tmp_path / "teacher")
     with swarmfill.found(student, id, run.config("a"), step=step) as worker:
         assert train(worker, 1).save(run.file) == run.file
+
+
+def model(value=0.0):
+    return {"w": np.full(1, value)}
+
+
+def saved_at(run, step):
+    with swarmfill.found(model(), id, run.config("a"), step=step) as worker:
+        worker.save(run.file)
+
+
+@pytest.mark.parametrize("step", [0, 7])
+@pytest.mark.parametrize("teacher_is", ["kept", "dropped", "a closed worker's"])
+def test_a_fresh_model_does_not_continue_another_state_of_its_step(run, step, teacher_is):
+    saved_at(run, step)
+    swarmfill.restore(teacher := model(), run.file)
+    if teacher_is == "a closed worker's":
+        swarmfill.found(teacher, id, run.config("a"), step=step).close()
+    if teacher_is == "dropped":
+        del teacher
+    with swarmfill.found(model(9), id, run.config("a"), step=step) as worker:
+        assert train(worker, 1).save(run.file) != run.file
+
+
+@pytest.mark.parametrize("change", ["new arrays", "a new dict"])
+@pytest.mark.parametrize("comes_from", ["a file", "a closed worker"])
+def test_a_state_that_the_program_has_changed_still_continues_its_run(run, change, comes_from):
+    saved_at(run, 7)
+    step = swarmfill.restore(state := model(), run.file)
+    if comes_from == "a closed worker":
+        with swarmfill.found(state, id, run.config("a"), step=step) as worker:
+            step = train(worker, 1).step
+    if change == "new arrays":
+        state["w"] = state["w"] + 3
+    else:
+        state = {**state, "new": np.zeros(2)}
+    swarmfill.restore(model(), run.file)
+    with swarmfill.found(state, id, run.config("a"), step=step) as worker:
+        assert train(worker, 1).save(run.file) == run.file
+
+
+def test_restored_states_that_the_program_has_dropped_do_not_pile_up(run):
+    def restore():
+        swarmfill.restore(state := model(), run.file)
+        return weakref.ref(state["w"])
+
+    saved_at(run, 7)
+    arrays = [restore() for _ in range(4)]
+    gc.collect()
+    swarmfill.found(model(), id, run.config("a")).close()
+    assert all(each() is None for each in arrays)
 
 
 def writer(run, letter, descent=None):

@@ -67,14 +67,14 @@ def site(run, tmp_path):  # noqa: F811
     """Each run's weights hold its founder's letter."""
 
     @contextlib.contextmanager
-    def training(name, step=None):
+    def training(name, step=None, state=None):
         """With no `step`, it is restored from the file."""
 
         def train():
             while not stop.wait(0.02):
                 worker.commit(np.ones(4))
 
-        stop, state = threading.Event(), {"w": np.zeros(1 << 17)}
+        stop, state = threading.Event(), state or {"w": np.zeros(1 << 17)}
         step = swarmfill.restore(state, run.file) if step is None else step
         state["w"][:] = ord(name)
         with swarmfill.found(state, id, run.config(name), step=step) as worker:
@@ -138,9 +138,9 @@ def test_the_file_passes_down_a_line_of_restores(site):
 
 
 def test_a_run_that_is_founded_again_in_the_same_process_keeps_the_file(site):
-    with site.training("a", 7) as first:
+    with site.training("a", 7, state := {"w": np.zeros(1 << 17)}) as first:
         site.pull(first)
-    with site.training("b", first.step) as second:
+    with site.training("b", first.step, state) as second:
         assert site.pull(second) == (0, "b")
 
 

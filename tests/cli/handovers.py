@@ -10,7 +10,6 @@ import pytest
 from click.testing import CliRunner
 
 import swarmfill
-from swarmfill.checkpoint import ancestry
 from swarmfill.cli import main
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.authority import throwaway_run
@@ -129,7 +128,6 @@ class Pair:
                 pytest.fail(f"{result.output} {result.exception!r}")
             founder = result.output.split()[-4]
             self.step = max(steps)
-        ancestry.note_founded()  # As in a new process.
         pair = (dataclasses.replace(each, founder_wait_s=0) for each in (a, b))
         self.founder, self.other = sorted(pair, key=lambda each: each.listen != at[founder])
 

@@ -28,6 +28,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.ops import notes, wire
 from swarmfill.ops.notes import Note
 from swarmfill.ops.voting import Voter
+from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import handover
 from swarmfill.worker.saving.resuming import Ways, enter
 from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, start, start_voters
@@ -268,11 +269,12 @@ def test_a_worker_with_no_folder_does_not_claim_to_have_saved(tmp_path, monkeypa
 def test_no_worker_joins_a_run_that_has_not_gone_on_from_the_handover(tmp_path, caplog, kind):
     pair = Pair(tmp_path)
     step = pair.step + 5 if kind == "unrelated" else 0
+    state = pair.state()
     if kind == "earlier":
         note = json.loads(next(tmp_path.glob("kept/*/handover.json")).read_text())
-        ancestry.note_held(ancestry.Ancestor(bytes.fromhex(note["run"]), step))
+        ancestry.note_held(ancestry.Ancestor(bytes.fromhex(note["run"]), step), Tree(state))
     stray = dataclasses.replace(pair.founder, handover_folder=None)
-    with swarmfill.found(pair.state(), id, stray, step=step):
+    with swarmfill.found(state, id, stray, step=step):
         while "not from this handover" not in caplog.text:
             with pytest.raises(swarmfill.JoinRefused, match="take-over"):
                 swarmfill.join(pair.state(), id, pair.other).close()

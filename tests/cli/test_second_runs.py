@@ -18,6 +18,7 @@ from swarmfill.group.events import Handover
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import notes, wire
+from swarmfill.state.tree import Tree
 from tests.cli.handovers import NAMES, Pair, await_stop, start, start_voters
 from tests.cli.handovers import run as run
 from tests.cli.site import eventually
@@ -72,11 +73,12 @@ def test_a_late_founder_joins_the_live_run_and_keeps_its_neighbors(tmp_path, way
 def test_going_back_past_a_pending_handover_has_to_be_declared(tmp_path):
     pair = Pair(tmp_path)
     run = next(iter(notes.shared(pair.founder).values())).origin.run
-    ancestry.note_held(ancestry.Ancestor(run, 0, chosen_at_s=np.inf, is_restored=True))
+    state, held = pair.state(), ancestry.Ancestor(run, 0, chosen_at_s=np.inf, is_restored=True)
+    ancestry.note_held(held, Tree(state))
     with pytest.raises(swarmfill.ConfigError, match="has restored step 0, but"):
-        swarmfill.found(pair.state(), id, pair.founder).close()
+        swarmfill.found(state, id, pair.founder).close()
     assert swarmfill.should_found(pair.founder)
-    with swarmfill.found(pair.state(), id, pair.founder) as worker:
+    with swarmfill.found(state, id, pair.founder) as worker:
         assert worker.step == 0
 
 
@@ -108,7 +110,7 @@ def test_recover_does_not_drop_a_later_checkpoint_unless_it_is_told_to(run):
     run.kill("a", "b")
     await_stop(run, "c")
     config = swarmfill.Config(credentials=run.folder / "a", listen="127.0.0.1:0")
-    ancestry.note_held(ancestry.Ancestor(bytes.fromhex(old), 900_000))
+    ancestry.note_held(ancestry.Ancestor(bytes.fromhex(old), 900_000), Tree({}))
     with swarmfill.found({}, id, config, step=900_000) as later:
         later.save(run.folder / "a/saved")
     run.program = ["-m", "swarmfill", "wait", "--checkpoint=saved"]

@@ -208,16 +208,21 @@ class Job:
                 wait_for(asyncio.sleep(2))
 
     def _program(self, name, config):
+        state = self._state(None)
+
+        def held_at(step):
+            return ancestry.ancestor_at(step, Tree(state))
+
         def linger():
             wait_for(asyncio.sleep(8 * self.dice.random() ** 3))
 
         def restore(path, note=None):
-            step = swarmfill.restore(self._state(None), path)
+            step = swarmfill.restore(state, path)
             linger()
             return step
 
         def found(step):
-            held = ancestry.ancestor_at(step)
+            held = held_at(step)
             descent = starts.under_way(config).descent_from(held)
             self.begin(held and self.runs[held.run], step, descent, [name])
 
@@ -235,4 +240,4 @@ class Job:
         linger()
         own = join if step is None else lambda: found(step)
         ways = own, restore, lambda _, note: found(note.step), join, None, step, restarting.own_port
-        resuming.enter(config, resuming.Ways(*ways))
+        resuming.enter(config, resuming.Ways(*ways, held_at))

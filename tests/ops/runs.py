@@ -10,7 +10,7 @@ from swarmfill.cli import main as command
 from swarmfill.net import authority, revocation, signatures
 from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import wire
+from swarmfill.ops import looking, wire
 
 
 class Run:
@@ -32,6 +32,10 @@ class Run:
     def ask(self, worker, request, kind):
         operator = Credentials.load(self.keys["operator"])
         return asyncio.run(wire.ask(worker.address, operator, request, kind))
+
+    def waits(self, address):
+        operator = Credentials.load(self.keys["operator"])
+        return isinstance(asyncio.run(looking.ask(address, operator, wire.AskEmpty())), wire.Empty)
 
     def revoke(self, name, worker):
         self.ask(worker, wire.Share(b"", (self.authority.revoke(name),), spread=True), wire.Shared)

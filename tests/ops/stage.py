@@ -15,7 +15,7 @@ import msgspec
 from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import election, restart, take_over, voting, wire
+from swarmfill.ops import election, restart, take_over, trust, voting, wire
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import saver, starts
 
@@ -74,12 +74,12 @@ class Machine:
         self.serve = None
 
     async def _drive(self, program):
-        thread, held = Thread(program), {}
+        thread, held = Thread(program), []
         try:
             outcome = None
             while True:
                 await self.awake.wait()
-                ancestry._held = held
+                ancestry._records = held
                 if (coroutine := thread.resume(outcome)) is None:
                     return
                 try:
@@ -182,7 +182,10 @@ def install(patch, loop, machines, dice):
 
     def credentials(name):
         return SimpleNamespace(
-            name=str(name), check=bool, identity=SimpleNamespace(expires_at_s=1e12)
+            name=str(name),
+            check=bool,
+            identity=SimpleNamespace(expires_at_s=1e12),
+            revocations=SimpleNamespace(entries=()),
         )
 
     clock = SimpleNamespace(time=lambda: _EPOCH_S + loop.time() + _machine.get().skew_s)
@@ -190,11 +193,12 @@ def install(patch, loop, machines, dice):
         patch.setattr(module, "time", clock)
     patch.setattr(restart, "secrets", SimpleNamespace(randbits=dice.getrandbits))
     patch.setattr(wire, "ask", ask)
+    patch.setattr(trust, "exchange", lambda *_: delay())
     patch.setattr(restarting, "own_port", own_port)
     patch.setattr(starts, "run", wait_for)
     patch.setattr(starts, "in_background", in_background)
     patch.setattr(starts, "alongside", alongside)
     patch.setattr(starts, "_declared", {})
-    patch.setattr(ancestry, "_held", {})
+    patch.setattr(ancestry, "_records", [])
     patch.setattr(Credentials, "load", credentials)
     patch.setattr(files, "sync", bool)

@@ -18,6 +18,7 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.descent import continuing
 from swarmfill.ops import choosing, looking, notes, restart
 from swarmfill.ops.wire import Empty, Saved
+from swarmfill.state.tree import Tree
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
@@ -232,7 +233,7 @@ def test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run(run, tmp_path,
 
     with run.found("a") as worker:
         old = worker._engine.life.run
-    ancestry.note_held(ancestry.Ancestor(old, 20))
+    ancestry.note_held(ancestry.Ancestor(old, 20), Tree({}))
     with swarmfill.found({}, id, run.config("b"), step=20) as worker:
         worker.save(tmp_path / f"{holder}.safetensors")
     (folder := tmp_path / "worker-a").mkdir()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import errno
 import os
 import shutil
@@ -26,6 +27,7 @@ from swarmfill.ops import revoking, trust, wire
 from swarmfill.transfer import Server, pull
 from tests.ops.runs import Run
 from tests.ops.runs import run as run
+from tests.ports import free_address
 from tests.transfer.streams import wait_until
 
 pytestmark = pytest.mark.timeout(120)
@@ -383,6 +385,25 @@ def test_a_lone_older_file_lacks_a_revocation_only_until_anybody_brings_it(run, 
     with run.found("b", restore=True) as b:
         assert run.revoked_at(b) == ("thief",)
         run.assert_thief_is_refused(b)
+
+
+@pytest.mark.parametrize("way", ["should_restore", "should_found", "by hand"])
+def test_a_founder_first_takes_the_revocations_of_the_machines_that_wait(run, way):
+    with run.found("a") as a:
+        checkpoint.pull(run.config("timer", a), run.file)
+        run.revoke("thief", a)
+    at = {name: free_address() for name in "ab"}
+    a, b = (dataclasses.replace(run.config(x, *at.values()), listen=at[x]) for x in "ab")
+    with ThreadPoolExecutor() as threads:
+        waiting = threads.submit(swarmfill.should_restore, a, run.file.with_name("none"))
+        wait_until(lambda: run.waits(at["a"]))
+        if way == "should_restore":
+            assert swarmfill.should_restore(b, run.file)
+        elif way == "should_found":
+            assert swarmfill.should_found(b)
+        with swarmfill.found({}, id, b, step=swarmfill.restore({}, run.file)) as founder:
+            assert not waiting.result()
+            run.assert_thief_is_refused(founder)
 
 
 @pytest.mark.parametrize(("days", "closed"), [(1, False), (8, True), (400, False)])

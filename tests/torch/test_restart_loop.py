@@ -6,7 +6,6 @@ import torch
 import swarmfill
 import swarmfill.torch
 from swarmfill import checkpoint
-from swarmfill.checkpoint import ancestry
 from swarmfill.net.authority import throwaway_run
 
 
@@ -16,7 +15,6 @@ def test_each_restored_run_takes_the_file(tmp_path, kind):
     path, options = tmp_path / "step.safetensors", {} if kind == "Replica" else {"inner_steps": 2}
     steps = []
     for _ in range(3):
-        ancestry.note_founded()  # As in a new process.
         model = torch.nn.Linear(64, 4)
         optimizer = torch.optim.SGD(model.parameters(), 0.01)
         replica = getattr(swarmfill.torch, kind)(model, optimizer, **options)

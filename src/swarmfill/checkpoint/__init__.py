@@ -30,14 +30,20 @@ T = TypeVar("T")
 _TRIES = 3
 
 
-def restore(state: State, path: Path | str, prefer: restoring.Preferences | None = None) -> int:
+def restore(
+    state: State,
+    path: Path | str,
+    prefer: restoring.Preferences | None = None,
+    root: object = None,
+) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
     A truncated or altered file, or one of another layout, raises before anything is loaded. A
     bucket's bytes go straight into a state that has been in no run. If that fails midway, `found`
     refuses the state.
     Workers that this process starts from now on refuse the names that the checkpoint's run did,
-    and a run that it founds at that step counts as a continuation of the checkpoint's.
+    and a run that it founds from `state` at that step counts as a continuation of the checkpoint's.
+    `root` is the program's own dict or list, if `state` only wraps that.
     """
 
     def load(found: _Found) -> int:
@@ -50,7 +56,7 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
                 f"{path} was written to while it was restored. The state may be a mixture: do not "
                 "train on it. Restore it again once the writer has finished."
             )
-        _remember(found, state)
+        _remember(found, state, root)
         return contents.step
 
     return _using(locate(path), "restore", load)
@@ -76,7 +82,7 @@ class _Found(NamedTuple):
     named_at_s: float = 0.0
 
 
-def _remember(found: _Found, state: State) -> None:
+def _remember(found: _Found, state: State, root: object) -> None:
     """Going back to an earlier file must not undo the later ones' revocations. Each is signed."""
     own, runs, chosen_at_s = found.contents, dict[Origin, None](), found.named_at_s
     revocation.restored.update(own.revocations)
@@ -86,9 +92,9 @@ def _remember(found: _Found, state: State) -> None:
         if each.run == own.run and each.step > own.step:
             chosen_at_s = math.inf
     position = own.run, own.step, own.descent, own.time_ms
-    ancestry.note_held(
-        ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True), state
-    )
+    held = ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True)
+    container = ancestry.Container(root)
+    ancestry.note_held(held, state, lambda: container)
 
 
 def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:

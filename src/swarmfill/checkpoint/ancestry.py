@@ -1,10 +1,17 @@
-"""Remembers which run's state this process holds, for the run that it may found from that."""
+"""Remembers which run each state in this process has come from, for a run that is founded from it.
+
+A state is known by its memory and by its outermost container, and never by its step: a teacher and
+a fresh student may both be at step 0.
+"""
 
 from __future__ import annotations
 
 import contextlib
+import sys
+import threading
+import weakref
+from collections.abc import Callable
 from typing import NamedTuple
-from weakref import WeakValueDictionary
 
 from swarmfill.descent import Descent, Origin
 
@@ -21,52 +28,105 @@ class Ancestor(NamedTuple):
     is_restored: bool = False
 
 
-_held: dict[int, Ancestor] = {}
-"""By step, the states that this process has restored or closed a worker on, since it last founded
-a run. There can be several, as when a program also restores a teacher."""
-_by_memory: list[tuple[WeakValueDictionary[int, object], Ancestor]] = []
-"""The same for each state that is still in memory, since two may be of one step."""
+class Container:
+    """A state's outermost dict or list, whose arrays the program may all replace.
+
+    Those take no weak reference. So this holds it, until a call here finds that the program has let
+    go of it.
+    """
+
+    def __init__(self, root: object = None) -> None:
+        self.held = [] if root is None else [root]
+
+    def release_if_unused(self) -> None:
+        unused = [object()]
+        if _references(self.held) <= _references(unused):
+            self.held.clear()
 
 
-def note_held(ancestor: Ancestor, state: object = None) -> None:
-    """This process holds that state, and may found another run from it."""
-    from swarmfill.state.identity import token_of  # It imports numpy, which a sidecar does without.
+class _Record:
+    def __init__(self, state: object, container: Callable[[], Container | None]) -> None:
+        from swarmfill.state.identity import token_of  # It imports numpy, which a sidecar lacks.
 
-    _held[ancestor.step] = ancestor
-    _forget(state)
-    owners = WeakValueDictionary[int, object]()
-    for each in _owners(state):
-        with contextlib.suppress(TypeError):  # A class with `__slots__` takes no weak reference.
-            owners[id(each)] = token_of(each)
-    _by_memory.append((owners, ancestor))
+        owners = _owners(state)
+        self.container, self.has_memory = container, bool(owners)
+        self.by_step: dict[int, Ancestor] = {}
+        """The latest comes last. A worker may close after its state was restored."""
+        self._owners = weakref.WeakValueDictionary[int, object]()
+        for each in owners:
+            with contextlib.suppress(TypeError):  # Its class has `__slots__`.
+                self._owners[id(each)] = token_of(each)
 
-
-def has_records() -> bool:
-    return any(owners for owners, _ in _by_memory)
-
-
-def recall(state: object) -> Ancestor | None:
-    """Call it before founding from that state, whose own record then counts for its step."""
-    if own := _forget(state):
-        _held[own.step] = own
-    return own
+    @property
+    def ids(self) -> set[int]:
+        """States that have no array at all cannot be told apart, and count as one."""
+        roots = container.held if (container := self.container()) else ()
+        return {*self._owners, *map(id, roots)} if self.has_memory else {_NO_MEMORY}
 
 
-def note_founded() -> None:
-    _held.clear()
+_NO_MEMORY = 0
+_records: list[_Record] = []
+_lock = threading.RLock()
 
 
-def ancestor_at(step: int) -> Ancestor | None:
-    """What a run that is founded at `step` continues. None if it starts afresh."""
-    held = _held.get(step)
+def note_held(
+    ancestor: Ancestor, state: object, container: Callable[[], Container | None] = lambda: None
+) -> None:
+    """`state` has been restored from that run, or has been in it.
+
+    `container` is a weak reference, if a closed worker keeps that anyway.
+    """
+    new = _Record(state, container)
+    with _lock:
+        ids = new.ids
+        for old in _remove(lambda each: each.ids <= ids):
+            new.by_step |= old.by_step
+        new.by_step.pop(ancestor.step, None)
+        new.by_step[ancestor.step] = ancestor
+        _records.append(new)
+
+
+def last_of(state: object, root: object = None) -> Ancestor | None:
+    record = _record_of(state, root)
+    return next(reversed(record.by_step.values())) if record else None
+
+
+def ancestor_at(step: int, state: object, root: object = None) -> Ancestor | None:
+    """What a run continues that is founded from `state` at `step`. None if it starts afresh."""
+    held = record.by_step.get(step) if (record := _record_of(state, root)) else None
     return held if held and held.run else None
 
 
-def _forget(state: object) -> Ancestor | None:
-    ids = {*map(id, _owners(state))} if _by_memory else set()
-    found = [ancestor for owners, ancestor in _by_memory if not ids.isdisjoint(owners)]
-    _by_memory[:] = (each for each in _by_memory if each[0] and ids.isdisjoint(each[0]))
-    return found[-1] if found else None
+def forget(state: object, root: object = None) -> None:
+    """That state has entered a run."""
+    with _lock:
+        record = _record_of(state, root)
+        _remove(lambda each: each is record)
+
+
+def _record_of(state: object, root: object) -> _Record | None:
+    """A teacher may share some of a student's arrays, so the record with the most counts."""
+    with _lock:
+        _remove(lambda _: False)
+        if not _records:
+            return None
+        ids = {*map(id, owners), id(root)} if (owners := _owners(state)) else {_NO_MEMORY}
+        best = max(reversed(_records), key=lambda each: len(each.ids & ids))
+        return best if best.ids & ids else None
+
+
+def _remove(is_meant: Callable[[_Record], bool]) -> list[_Record]:
+    """Those of states that no longer exist go too."""
+    for container in filter(None, (each.container() for each in _records)):
+        container.release_if_unused()
+    living = [each for each in _records if each.ids]
+    meant = [*filter(is_meant, living)]
+    _records[:] = (each for each in living if each not in meant)
+    return meant
+
+
+def _references(held: list[object]) -> int:
+    return sum(map(sys.getrefcount, held))
 
 
 def _owners(state: object) -> list[object]:

@@ -24,6 +24,7 @@ from swarmfill.net.listener import Listener
 from swarmfill.ops import looking, wire
 from swarmfill.ops.choosing import Decision, decide
 from swarmfill.ops.notes import Note
+from swarmfill.ops.trust import Revoker
 from swarmfill.ops.voting import Voter
 from swarmfill.ops.wire import Empty, Saved
 
@@ -158,6 +159,9 @@ class Waiter:
     async def _serve(self, link: Link) -> None:
         async with asyncio.timeout(wire.PATIENCE_S):
             request, _ = await link.receive(wire.REQUESTS)
+        if isinstance(request, wire.Share):
+            link.send(await Revoker(self._credentials, tuple).answer(request, link.peer.name))
+            return
         if not (isinstance(request, wire.AskEmpty) and self._has_read):
             link.send(wire.Refused(f"it holds no state, and waits: {self._reason}."))
             return

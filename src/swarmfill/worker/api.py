@@ -7,6 +7,7 @@ import functools
 import logging
 import numbers
 import time
+import weakref
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -83,11 +84,12 @@ class _Peer:
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
-        if run := self._engine.life.run:
-            ancestry.note_held(
-                ancestry.Ancestor(run, self.step, self._engine.descent_of(run)), self._state
-            )
+        run = self._engine.life.run
+        held = ancestry.Ancestor(run, self.step, self._engine.descent_of(run)) if run else None
         self._engine.close()
+        if held:
+            self._container = ancestry.Container(self._state)
+            ancestry.note_held(held, _as_state(self._state, None), weakref.ref(self._container))
 
     def bid_farewell(self, batch_seed: int | None) -> None:
         """Tells the group whether a batch caused this exit. Adapters call it before `close`.
@@ -295,8 +297,6 @@ def _resuming(enter: Enter) -> Enter:
             n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
         }
         founds = enter.__name__ == "found"
-        if founds and ancestry.has_records():
-            ancestry.recall(_as_state(state, options.get("seeded")))
         joining = {**common, "on_progress": options.get("on_progress")}
 
         def found_next(config: Config, note: Note) -> Worker:
@@ -312,6 +312,7 @@ def _resuming(enter: Enter) -> Enter:
             lambda config: join(state, apply, config, **joining),
             founds_at=options.get("step", 0) if founds else None,
             listen=own_port,
+            ancestor_at=lambda step: ancestry.ancestor_at(step, _as_state(state, None), state),
         )
         if enter.__name__ == "standby":
             ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))
@@ -372,11 +373,11 @@ def found(
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes
-    held = ancestry.ancestor_at(int(step))
+    held = ancestry.ancestor_at(int(step), source, state)
     ancestor, descent = held.run if held else b"", engine.start.descent_from(held)
     founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
     engine.run(engine.life.found(founding))
-    ancestry.note_founded()
+    ancestry.forget(source, state)
     home = notes.home_of(config, engine.life.name)
     if home and descent.given_up and (run := engine.life.run):
         with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
@@ -398,7 +399,9 @@ def join(
 ) -> Worker:
     """Overwrites `state` with the group's, and returns once this worker is a member."""
     source = _as_state(state, seeded, parts, touches)
-    return Worker(_enter(source, apply, config, on_progress, on_start, standby=False), state)
+    engine = _enter(source, apply, config, on_progress, on_start, standby=False)
+    ancestry.forget(source, state)
+    return Worker(engine, state)
 
 
 @_resuming
@@ -421,6 +424,7 @@ def standby(
     except BaseException:
         signal.release()
         raise
+    ancestry.forget(source, state)
     return Standby(engine, state, signal)
 
 
@@ -437,9 +441,9 @@ def restore(
     `prefer` settles that, by mapping names or patterns to "checkpoint" or "program". The rate of a
     parameter group that was added during the run takes "checkpoint", or "group N" to follow that.
     """
-    step = checkpoint.restore(
-        loaded := _as_state(state, seeded), path, restoring.Preferences(prefer)
-    )
+    loaded = _as_state(state, seeded)
+    root = None if loaded is state else state
+    step = checkpoint.restore(loaded, path, restoring.Preferences(prefer), root)
     if isinstance(loaded, Tree):
         loaded.release()
     return step

@@ -1542,7 +1542,7 @@ def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(
 ):
     """So `swarmfill pull` lets it take over the saved run's file."""
     train(first := group(), False)
-    monkeypatch.setattr(ancestry, "_held", {})  # As in a new process.
+    monkeypatch.setattr(ancestry, "_records", [])  # As in a new process.
     train(second := group(), True)
     saved, resumed = (each.worker.core._engine.life.run for each in (first, second))
     assert saved and resumed and saved != resumed and descent.are_related(saved, resumed)

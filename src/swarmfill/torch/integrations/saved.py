@@ -132,7 +132,7 @@ class Saved(NamedTuple):
     def resume(self, replica: PlannedReplica, new_stage: bool) -> None:
         """Comes after `load`, and before the run is founded."""
         counts, notes = self._counts(), replica.state.notes
-        ancestry.note_held(ancestry.Ancestor(counts.run, counts.step))
+        ancestry.note_held(ancestry.Ancestor(counts.run, counts.step), replica.state)
         notes["epoch_step"] = 0 if new_stage or self.epoch is not None else counts.epoch_step
         notes["founded_ns"] = max(notes["founded_ns"], counts.founded_ns + 1)
         if new_stage:

@@ -40,7 +40,7 @@ class Scheme(Training):
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
         self._before_entering()
-        if (last := ancestry.recall(self.state)) and not last.is_restored:
+        if (last := ancestry.last_of(self.state)) and not last.is_restored:
             step = self._step_after(last, step)
         enter = self._resuming(config, lambda: self._found(config, size, step), founds_at=step)
         return ranks.found(self.team, enter) if self.team else enter()
@@ -85,6 +85,7 @@ class Scheme(Training):
             functools.partial(self._standby, on_progress=on_progress) if stands_by else None,
             founds_at,
             own_port,
+            lambda step: ancestry.ancestor_at(step, self.state),
         )
         return lambda: resuming.enter(config, ways)
 

@@ -17,7 +17,6 @@ from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
 
-from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.checkpoint.locations import Location
@@ -25,9 +24,10 @@ from swarmfill.config import Config
 from swarmfill.descent import Descent, are_related, continuing, line_of
 from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch, NoRunFound
 from swarmfill.group.node.status import GroupStatus
+from swarmfill.net import revocation
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import OtherRelease
-from swarmfill.ops import looking, notes
+from swarmfill.ops import looking, notes, trust, wire
 from swarmfill.ops.election import Election, continues
 from swarmfill.ops.notes import Note
 from swarmfill.ops.voting import Voter, written_at_s
@@ -54,6 +54,8 @@ class Ways(NamedTuple):
     """The step, if the program has asked to found a run."""
     listen: starts.Listen | None = None
     """Opens a founder's port for the votes."""
+    ancestor_at: Callable[[int], Ancestor | None] = lambda _: None
+    """What a run continues that is founded from the program's state at that step."""
 
 
 def enter(config: Config, ways: Ways) -> Any:
@@ -86,7 +88,7 @@ class _Entry:
             return self._restore_job(note)
         if step is None:
             return self._resume(note) if note and note.pending else self._join(self._ways.own)
-        held = ancestry.ancestor_at(step)
+        held = self._ways.ancestor_at(step)
         if note and not (chosen or self._start.is_chosen or self._gives_way(note, step, held)):
             self._require_habit(note, held)
             return self._resume(note)
@@ -111,6 +113,7 @@ class _Entry:
             return self._join_members(
                 members, self._config.reuse_state, trained=not self._ways.standby
             )
+        self._learn_revocations(answers)
         home = notes.home_of(self._config, self._credentials.name) if held else None
         start.seen = (*start.seen, *looking.runs_in(answers), *filter(None, [notes.last_run(home)]))
         if not note:
@@ -137,13 +140,21 @@ class _Entry:
         def is_live(group: GroupStatus) -> bool:
             return looking.can_be_joined(group) and are_related(group.origin.run, held.run)
 
-        if members := self._glance(is_live)[0]:
+        members, answers = self._glance(is_live)
+        self._learn_revocations(answers)
+        if members:
             self._start.descent = Descent()
             log.warning(
                 "This worker founds a second run, since %s is still in the one that it has "
                 "restored. Stop it and have it join, or else stop the workers of that run.",
                 members[0],
             )
+
+    def _learn_revocations(self, answers: looking.Answers) -> None:
+        """The founder's own list may be as old as its checkpoint."""
+        if answered := [at for at, each in answers.items() if isinstance(each, wire.Message)]:
+            starts.run(trust.exchange(answered, self._credentials))
+            revocation.restored.update(self._credentials.revocations.entries)
 
     def _gives_way(self, note: Note, step: int, held: Ancestor | None) -> bool:
         """Whether the program may found from its own state. It must not begin all over again."""
@@ -165,7 +176,7 @@ class _Entry:
             note = replace(note, step=state.step, size=1, prefer={})
         current = job.checkpoint if state.role == "current" else None
         self._ways.restore(current or self._folder / Path(state.where).name, note)
-        if not (held := ancestry.ancestor_at(state.step)) or held.run != state.run:
+        if not (held := self._ways.ancestor_at(state.step)) or held.run != state.run:
             raise NoRunFound(f"{state.where} was replaced after it was chosen. Start again")
         self._start.descent, self._start.founding_wait_s = decision.descent, note.wait_s
         wrap = _Promoted if self._ways.standby else lambda worker: worker

@@ -143,7 +143,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
         if not step:  # The count begins again, but the model goes on.
-            ancestry.note_held(left._replace(step=0))
+            ancestry.note_held(left._replace(step=0), self.state)
         return left.step if step == self._step else step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:

@@ -186,7 +186,7 @@ class Replica(Scheme):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         stages.take_over(self.sampler, self._model.parameters())
         if step != self._restored_step and EMPTY_STEPS in self.state.notes:
-            if ancestry.ancestor_at(group_step := step + self.state.notes[EMPTY_STEPS]):
+            if ancestry.ancestor_at(group_step := step + self.state.notes[EMPTY_STEPS], self.state):
                 step = group_step  # The program gave the `step` of a worker that has closed.
             else:  # The program counts steps in its own way.
                 del self.state.notes[EMPTY_STEPS]
