@@ -49,34 +49,40 @@ def require_depth(path: str, depth: int) -> None:
 
 def encode(value: object, reduce: Reduce | None = None, path: str = "", depth: int = 0) -> bytes:
     """Raises `UnsupportedValue`, with its path, for a type that neither it nor `reduce` knows."""
+    return msgspec.msgpack.encode(_tag(value, reduce, path, depth))
 
-    def tag(value: Any, path: str, depth: int) -> tuple[str, Any]:
-        require_depth(path, depth)
-        kind, name = type(value), type(value).__name__
-        if kind is str:
-            return (name, value) if is_utf8(value) else (_RAW_STR, value.encode(*_RAW_TEXT))
-        if kind not in _KNOWN:
-            plain = reduce(value, path) if reduce else NotImplemented
-            if plain is NotImplemented:
-                raise UnsupportedValue(path, f"{name} is neither an array nor a plain value")
-            return EXTENSION, tag(plain, path, depth + 1)
-        if kind is int:
-            return name, value.to_bytes(value.bit_length() // 8 + 1, "big", signed=True)
-        if kind is float:
-            return name, _FLOAT.pack(value)
-        if name in _MAPPINGS:
-            return name, [
-                (tag(key, path, depth + 1), tag(item, child_path(path, key), depth + 1))
-                for key, item in value.items()
-            ]
-        if name in _SEQUENCES:
-            items = [tag(item, child_path(path, at), depth + 1) for at, item in enumerate(value)]
-            if isinstance(value, set | frozenset):  # Their order differs between processes.
-                items.sort(key=msgspec.msgpack.encode)
-            return name, items
-        return name, value
 
-    return msgspec.msgpack.encode(tag(value, path, depth))
+def _tag(value: Any, reduce: Reduce | None, path: str, depth: int) -> tuple[str, Any]:
+    """An inner function that called itself would be a cycle, and would keep `reduce`'s arrays."""
+    require_depth(path, depth)
+    kind, name = type(value), type(value).__name__
+    if kind is str:
+        return (name, value) if is_utf8(value) else (_RAW_STR, value.encode(*_RAW_TEXT))
+    if kind not in _KNOWN:
+        plain = reduce(value, path) if reduce else NotImplemented
+        if plain is NotImplemented:
+            raise UnsupportedValue(path, f"{name} is neither an array nor a plain value")
+        return EXTENSION, _tag(plain, reduce, path, depth + 1)
+    if kind is int:
+        return name, value.to_bytes(value.bit_length() // 8 + 1, "big", signed=True)
+    if kind is float:
+        return name, _FLOAT.pack(value)
+    if name in _MAPPINGS:
+        return name, [
+            (
+                _tag(key, reduce, path, depth + 1),
+                _tag(item, reduce, child_path(path, key), depth + 1),
+            )
+            for key, item in value.items()
+        ]
+    if name in _SEQUENCES:
+        items = [
+            _tag(item, reduce, child_path(path, at), depth + 1) for at, item in enumerate(value)
+        ]
+        if isinstance(value, set | frozenset):  # Their order differs between processes.
+            items.sort(key=msgspec.msgpack.encode)
+        return name, items
+    return name, value
 
 
 def type_name(data: bytes) -> str:
@@ -89,33 +95,8 @@ def type_name(data: bytes) -> str:
 
 def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
     """Raises `ProtocolError` for anything that `encode` cannot have written."""
-
-    def untag(tagged: Any, depth: int) -> Any:
-        if depth > MAX_DEPTH:
-            raise ValueError(f"nested over {MAX_DEPTH} deep")
-        if type(tagged) is not list:
-            raise ValueError("unknown type")
-        name, content = tagged
-        kind, depth = type(content), depth + 1
-        if kind is _NATIVE.get(name):
-            return content
-        if name == EXTENSION and rebuild:
-            return rebuild(untag(content, depth))
-        if kind is bytes and name == _RAW_STR:
-            return content.decode(*_RAW_TEXT)
-        if kind is bytes and name == "int":
-            return int.from_bytes(content, "big", signed=True)
-        if kind is bytes and name == "float":
-            return _FLOAT.unpack(content)[0]
-        if kind is list and name in _SEQUENCES:
-            return _SEQUENCES[name]([untag(item, depth) for item in content])
-        if kind is list and name in _MAPPINGS:
-            items = {untag(key, depth): untag(item, depth) for key, item in content}
-            return items if name == "dict" else _MAPPINGS[name](items)
-        raise ValueError("unknown type")
-
     try:
-        return untag(msgspec.msgpack.decode(data), 0)
+        return _untag(msgspec.msgpack.decode(data), rebuild, 0)
     except (
         ValueError,
         TypeError,
@@ -125,5 +106,28 @@ def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
         struct.error,
     ) as error:
         raise ProtocolError(f"malformed values: {error}") from None
-    finally:
-        rebuild = None  # It may hold arrays, and `untag` refers to itself, so it is freed late.
+
+
+def _untag(tagged: Any, rebuild: Rebuild | None, depth: int) -> Any:
+    if depth > MAX_DEPTH:
+        raise ValueError(f"nested over {MAX_DEPTH} deep")
+    if type(tagged) is not list:
+        raise ValueError("unknown type")
+    name, content = tagged
+    kind, depth = type(content), depth + 1
+    if kind is _NATIVE.get(name):
+        return content
+    if name == EXTENSION and rebuild:
+        return rebuild(_untag(content, rebuild, depth))
+    if kind is bytes and name == _RAW_STR:
+        return content.decode(*_RAW_TEXT)
+    if kind is bytes and name == "int":
+        return int.from_bytes(content, "big", signed=True)
+    if kind is bytes and name == "float":
+        return _FLOAT.unpack(content)[0]
+    if kind is list and name in _SEQUENCES:
+        return _SEQUENCES[name]([_untag(item, rebuild, depth) for item in content])
+    if kind is list and name in _MAPPINGS:
+        items = {_untag(key, rebuild, depth): _untag(item, rebuild, depth) for key, item in content}
+        return items if name == "dict" else _MAPPINGS[name](items)
+    raise ValueError("unknown type")

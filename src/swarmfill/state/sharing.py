@@ -72,21 +72,16 @@ def merged(ours: Any, theirs: Any, sharing: Sharing) -> Any:
     """`theirs`, rebuilt inside our own containers wherever they are of the same type."""
     for paths in sharing.twins:
         _tie(theirs, paths)
-    homes = matched(_offers(ours, theirs, ()), sharing.rebound)
-    done: dict[int, Any] = {}
+    return _built(theirs, matched(_offers(ours, theirs, ()), sharing.rebound), {})
 
-    def build(value: Any) -> Any:
-        if type(value) not in _HOLDERS:
-            return value
-        if id(value) not in done:
-            items = [build(item) for _, item in _entries(value)]
-            done[id(value)] = _filled(homes.get(id(value), value), value, items)
-        return done[id(value)]
 
-    result = build(theirs)
-    homes.clear()  # `build` refers to itself, and would keep these until the next collection.
-    done.clear()
-    return result
+def _built(value: Any, homes: dict[Hashable, Any], done: dict[int, Any]) -> Any:
+    if type(value) not in _HOLDERS:
+        return value
+    if id(value) not in done:
+        items = [_built(item, homes, done) for _, item in _entries(value)]
+        done[id(value)] = _filled(homes.get(id(value), value), value, items)
+    return done[id(value)]
 
 
 def at(root: Any, path: Path) -> Any:
