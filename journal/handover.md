@@ -43,14 +43,14 @@ At first a vote moved to a later term, and lapsed after 15 s. An independent tes
 
 ## The note has one writer
 
-The worker, its sidecar and `take-over` all change the note, so each change is one locked read, change and write in `ops/notes.py`. A vote is never cleared, and a note that was used stays so.
+The worker, its sidecar and `take-over` all change the note, so each change is one locked read, change and write in `start/notes.py`. A vote is never cleared, and a note that was used stays so.
 
 - **A provisional note comes before the drain.** The sidecar writes it, since the trainer may hang. A member that misses the end takes the rest from another's ballot, and votes. The last record names the electors, so one that was dropped in the drain does not count. A note that was written on entering the run would do the same, but any old backup of the folder could then vote twice.
 - **A founder that cannot win passes its role on,** whether it has no copy or the votes are another's. Moving votes would have needed a second round.
 - **A used note ends the vote for all that hear of it,** and so does yielding to a restart's claim. A closed job then chooses among its saved states, the copies included.
 - **A force records the lines and generations that it knew of.** It lapses once another run has saved. After an hour it no longer lets its worker found alone, since a machine that returns weeks later may be the first to start, and hear nobody. That clock is the machine's own, and a wrong one costs a repeated command.
 
-`tests/ops/test_sequences.py` plays all this on a seeded clock. It found four faults of the first version: a stale force and an open vote waited for each other, a take-over that could not win never gave the role back, a force went back past a later handover, and a later provisional note did not end an earlier vote.
+`tests/start/test_sequences.py` plays all this on a seeded clock. It found four faults of the first version: a stale force and an open vote waited for each other, a take-over that could not win never gave the role back, a force went back past a later handover, and a later provisional note did not end an earlier vote.
 
 ## What failed
 

@@ -19,7 +19,7 @@ A scheduler that requeues a whole job leaves workers that all try to join, and n
 An answer from the worker's own port proves that no worker runs there. All that wait see the same checkpoints' headers, and so choose the same restorer.
 
 One round of questions is not enough, because its answers are of different moments. A machine can answer, restart with a newer checkpoint, and choose itself while the first is still collecting.
-So the chosen one raises a claim and asks again. It restores only if the same random life answers at every address, and no other has a claim. `tests/ops/test_restart.py` plays random restarts and delays. They fork without the second round, and never with it.
+So the chosen one raises a claim and asks again. It restores only if the same random life answers at every address, and no other has a claim. `tests/start/test_restart.py` plays random restarts and delays. They fork without the second round, and never with it.
 
 The scheduler's word needed no second mechanism. Under Slurm it only decides the list, which is the job's nodes and any earlier node that Slurm cannot reach.
 

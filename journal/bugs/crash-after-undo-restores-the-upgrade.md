@@ -10,4 +10,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Fix.** Each worker stores that in its `handover_folder` as it enters the run.
 
-**Test.** `tests/ops/test_choosing.py::test_an_undo_holds_even_if_its_run_is_lost_before_it_has_saved`
+**Test.** `tests/start/test_choosing.py::test_an_undo_holds_even_if_its_run_is_lost_before_it_has_saved`

@@ -14,4 +14,4 @@ If no worker has a `handover_folder` or can write beside its certificate, the pr
 
 **Cost.** One small synced file when a run is founded from a state that a person chose.
 
-**Test.** `tests/ops/test_restart.py::test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_folder`, and `tests/ops/test_choosing.py::test_a_later_file_of_the_run_that_was_left_does_not_win_after_a_crash`
+**Test.** `tests/start/test_restart.py::test_going_back_outlasts_a_crash_before_the_first_save_with_no_handover_folder`, and `tests/start/test_choosing.py::test_a_later_file_of_the_run_that_was_left_does_not_win_after_a_crash`

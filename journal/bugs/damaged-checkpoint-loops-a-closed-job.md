@@ -10,4 +10,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** It is read through before the claim, and passed over if it is damaged. A hung mount no longer keeps a waiting machine from joining either.
 
-**Test.** `tests/ops/test_choosing.py::test_a_damaged_checkpoint_gives_way_but_not_to_one_that_was_given_up`
+**Test.** `tests/start/test_choosing.py::test_a_damaged_checkpoint_gives_way_but_not_to_one_that_was_given_up`

@@ -8,6 +8,6 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** It restores only if that run also has the furthest step. Otherwise every machine waits and names both steps, and a person moves one checkpoint away. So no clock can make it give up a later step.
 
-**The rest of it.** After a deliberate rollback, a later checkpoint that stayed was still restored if its writer's clock was ahead. The restore now [records what it gives up](../descent.md), and that never wins. A pull that spans a `recover` is ranked by the same record. `tests/ops/test_choosing.py::test_a_fast_clock_does_not_bring_back_what_the_operator_has_left` shows it.
+**The rest of it.** After a deliberate rollback, a later checkpoint that stayed was still restored if its writer's clock was ahead. The restore now [records what it gives up](../descent.md), and that never wins. A pull that spans a `recover` is ranked by the same record. `tests/start/test_choosing.py::test_a_fast_clock_does_not_bring_back_what_the_operator_has_left` shows it.
 
-**Tests.** In `tests/ops/test_restart.py`: `test_the_decision` and `test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover`.
+**Tests.** In `tests/start/test_restart.py`: `test_the_decision` and `test_a_fast_clock_does_not_put_a_checkpoint_ahead_of_a_later_handover`.

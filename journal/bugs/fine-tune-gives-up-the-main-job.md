@@ -12,4 +12,4 @@ Subject: Operators. Rank 3. Closed: [the guarantees](../../docs/guarantees.md#wh
 
 **Why it stays.** That story and the fine-tune make the same calls with the same settings, and leave the same files. Only a person knows which was meant. The job now names both choices, and the changelog says to give a side job its own port and `handover_folder`.
 
-**Test.** `tests/ops/test_going_back.py::test_a_run_that_saved_only_elsewhere_makes_the_job_ask`
+**Test.** `tests/start/test_going_back.py::test_a_run_that_saved_only_elsewhere_makes_the_job_ask`

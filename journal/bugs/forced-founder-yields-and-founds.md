@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** A waiting machine that is about to found by force answers nobody, so no claim can succeed.
 
-**Test.** `tests/ops/test_sequences.py`, seeds 1507 and 1803.
+**Test.** `tests/start/test_sequences.py`, seeds 1507 and 1803.

@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** It passes its role to a worker that has a copy, and votes. A worker whose state is damaged stops trying, and raises `HandedOver`.
 
-**Test.** `tests/ops/test_notes.py::test_a_founder_with_no_copy_passes_its_role_on_and_votes`, and `tests/torch/test_handover.py::test_a_worker_whose_bit_flips_as_it_saves_does_not_try_for_ever`
+**Test.** `tests/start/test_notes.py::test_a_founder_with_no_copy_passes_its_role_on_and_votes`, and `tests/torch/test_handover.py::test_a_worker_whose_bit_flips_as_it_saves_does_not_try_for_ever`

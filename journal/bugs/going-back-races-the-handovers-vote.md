@@ -14,4 +14,4 @@ A first fix had `should_found` end the vote in each note. An independent test br
 
 **Cost.** If a machine is lost in a handover, a closed job waits for it for twice `--wait`, and not once.
 
-**Test.** `tests/ops/test_restart.py::test_a_handovers_founder_yields_to_a_machine_that_is_going_back`
+**Test.** `tests/start/test_restart.py::test_a_handovers_founder_yields_to_a_machine_that_is_going_back`

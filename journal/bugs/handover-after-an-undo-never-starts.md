@@ -10,4 +10,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** The note is compared by descent.
 
-**Test.** `tests/ops/test_sequences.py`
+**Test.** `tests/start/test_sequences.py`

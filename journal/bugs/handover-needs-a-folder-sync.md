@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** They use `net/files.py`, and the command's check makes a trial write with it.
 
-**Test.** `tests/ops/test_notes.py::test_a_note_is_stored_under_a_strict_umask_where_no_folder_can_be_synced`
+**Test.** `tests/start/test_notes.py::test_a_note_is_stored_under_a_strict_umask_where_no_folder_can_be_synced`

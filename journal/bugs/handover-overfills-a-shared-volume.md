@@ -10,4 +10,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** Each counts the members that share its `handover_folder`. Separate folders on one volume are [still checked apart](unlike-folders-share-a-volume.md).
 
-**Test.** `tests/ops/test_notes.py::test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts`
+**Test.** `tests/start/test_notes.py::test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts`

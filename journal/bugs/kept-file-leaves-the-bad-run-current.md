@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** It gives up those too.
 
-**Test.** `tests/ops/test_restart.py::test_going_back_to_a_kept_file_gives_up_the_founders_last_run`
+**Test.** `tests/start/test_restart.py::test_going_back_to_a_kept_file_gives_up_the_founders_last_run`

@@ -10,4 +10,4 @@ Subject: Operators. Rank 4. Fixed.
 
 **Fix.** The check for room deletes such drafts.
 
-**Test.** `tests/ops/test_notes.py::test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts`
+**Test.** `tests/start/test_notes.py::test_the_check_of_room_counts_all_on_the_volume_and_deletes_dead_drafts`

@@ -12,4 +12,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cost.** A start after a kill in mid-update waits 30 s there.
 
-**Test.** `tests/ops/test_notes.py::test_updates_take_turns_where_the_file_system_has_no_locks`
+**Test.** `tests/start/test_notes.py::test_updates_take_turns_where_the_file_system_has_no_locks`

@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** All ask `Ballot.has_copy_of`, or look for the file. A note alone only makes `--cancel-handover` necessary.
 
-**Test.** `tests/ops/test_notes.py::test_a_note_without_its_copy_does_not_rule_out_a_recovery`
+**Test.** `tests/start/test_notes.py::test_a_note_without_its_copy_does_not_rule_out_a_recovery`

@@ -10,4 +10,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Fix.** A save or a pull leaves a mark beside the copy, and the job then waits for the checkpoint.
 
-**Test.** `tests/ops/test_choosing.py::test_a_handovers_copy_is_not_restored_once_a_checkpoint_has_followed_it`
+**Test.** `tests/start/test_choosing.py::test_a_handovers_copy_is_not_restored_once_a_checkpoint_has_followed_it`

@@ -8,4 +8,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** It first asks them. A later checkpoint of a run that continues the note's, there or on its own storage, ends the note. If they are not up yet, its `join` fails after `founder_wait_s`, and its next start asks again.
 
-**Test.** `tests/ops/test_restart.py::test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run`
+**Test.** `tests/start/test_restart.py::test_a_pending_note_gives_way_to_a_checkpoint_of_the_next_run`

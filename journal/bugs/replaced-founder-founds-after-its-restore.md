@@ -10,4 +10,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Fix.** It restores first, then looks, and then uses up the stored note under its lock.
 
-**Test.** `tests/ops/test_notes.py::test_a_founder_that_was_replaced_on_disk_no_longer_wins`
+**Test.** `tests/start/test_notes.py::test_a_founder_that_was_replaced_on_disk_no_longer_wins`

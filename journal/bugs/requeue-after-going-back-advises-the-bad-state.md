@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** The run that went back has given up the copy's line.
 
-**Test.** `tests/ops/test_sequences.py`
+**Test.** `tests/start/test_sequences.py`

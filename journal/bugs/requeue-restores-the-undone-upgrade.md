@@ -10,4 +10,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Fix.** `take-over --force` begins a [line that gives up the other](../descent.md). Its first save takes the name, and a restart also weighs the files beside it.
 
-**Test.** `tests/ops/test_sequences.py`
+**Test.** `tests/start/test_sequences.py`

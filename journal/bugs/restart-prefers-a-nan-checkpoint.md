@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** The chosen file is read through first. If it has a flaw, so are the rest, and one that has gained NaN is passed over. A gained infinity makes the job wait.
 
-**Test.** `tests/ops/test_choosing.py::test_nan_loses_to_a_sound_checkpoint_and_infinity_is_a_persons_choice`
+**Test.** `tests/start/test_choosing.py::test_nan_loses_to_a_sound_checkpoint_and_infinity_is_a_persons_choice`

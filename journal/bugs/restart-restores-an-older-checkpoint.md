@@ -12,4 +12,4 @@ It also chose a checkpoint from before a handover, if the next run was lost befo
 **Fix.** A machine that cannot read its checkpoint gives no answer and keeps trying, so nobody restores. A handover's copy is ranked with the checkpoints, and if it is the newest, the job goes on from it.
 A bucket that is out of reach is waited for in the same way. The file `found` of `deploy/train.py` now looks into a bucket too: it had always taken one for empty.
 
-**Tests.** `tests/ops/test_restart.py` and `tests/deploy/test_job.py`.
+**Tests.** `tests/start/test_restart.py` and `tests/deploy/test_job.py`.

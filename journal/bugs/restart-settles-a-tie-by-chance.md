@@ -14,4 +14,4 @@ the same case. A file that several machines could see, or had copies of, also co
 **Fix.** States are ranked only by evidence: the step, a confirmation, and the number of separate saves that agree. If two
 different states tie, both are read through, since a damaged file decides it. Otherwise all machines wait, and name both files.
 
-**Test.** `tests/ops/test_choosing.py::test_two_different_states_of_one_step_are_a_persons_choice`, and the test after it.
+**Test.** `tests/start/test_choosing.py::test_two_different_states_of_one_step_are_a_persons_choice`, and the test after it.

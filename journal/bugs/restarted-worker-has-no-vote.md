@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** The sidecar stores a [provisional note](../handover.md#the-note-has-one-writer) before the drain. A member that the command cannot dial stores it when it hears of the drain.
 
-**Test.** `tests/ops/test_notes.py::test_a_founder_with_no_copy_passes_its_role_on_and_votes`
+**Test.** `tests/start/test_notes.py::test_a_founder_with_no_copy_passes_its_role_on_and_votes`

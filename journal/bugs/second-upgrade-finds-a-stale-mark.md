@@ -10,4 +10,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** The mark names the handover that it follows.
 
-**Test.** `tests/ops/test_choosing.py::test_a_save_after_one_handover_does_not_count_for_the_next`
+**Test.** `tests/start/test_choosing.py::test_a_save_after_one_handover_does_not_count_for_the_next`

@@ -12,4 +12,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cost.** A program that calls `should_found`, and then stays alive without starting a worker, holds the handover's founder up. That one logs whom it waits for.
 
-**Test.** The first two tests of `tests/ops/test_going_back.py`
+**Test.** The first two tests of `tests/start/test_going_back.py`

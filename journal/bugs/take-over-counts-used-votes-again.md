@@ -12,4 +12,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Cost.** Outside a closed job, a founder that dies just as it founds now needs `--force`.
 
-**Test.** `tests/ops/test_notes.py::test_take_over_does_not_revive_a_note_that_was_used_while_it_looked`
+**Test.** `tests/start/test_notes.py::test_take_over_does_not_revive_a_note_that_was_used_while_it_looked`

@@ -10,4 +10,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Fix.** Every change of a note is one locked read, change and write, which never clears a vote.
 
-**Test.** `tests/ops/test_notes.py::test_take_over_keeps_a_vote_that_was_cast_while_it_looked`
+**Test.** `tests/start/test_notes.py::test_take_over_keeps_a_vote_that_was_cast_while_it_looked`

@@ -10,4 +10,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** It uses `net/files.py`. The error no longer advises deleting a vote.
 
-**Test.** `tests/ops/test_notes.py::test_a_note_is_stored_under_a_strict_umask_where_no_folder_can_be_synced`
+**Test.** `tests/start/test_notes.py::test_a_note_is_stored_under_a_strict_umask_where_no_folder_can_be_synced`

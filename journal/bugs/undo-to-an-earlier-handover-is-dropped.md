@@ -10,4 +10,4 @@ Subject: Operators. Rank 2. Fixed.
 
 **Fix.** A fresh force outlasts a later handover that it has given up, unless that one's vote is still open. A restore by hand also records the time of its founder's copy, without which a restart after a crash asked a needless question.
 
-**Test.** `tests/ops/test_sequences.py`, seeds 315, 429, 448 and 911. The last showed that a worker which still has the older copy must forget that a save had followed it.
+**Test.** `tests/start/test_sequences.py`, seeds 315, 429, 448 and 911. The last showed that a worker which still has the older copy must forget that a save had followed it.

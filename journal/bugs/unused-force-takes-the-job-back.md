@@ -12,4 +12,4 @@ Subject: Operators. Rank 1. Fixed.
 
 **Cost.** A forced worker that starts over an hour later needs the command again, unless all the others are back.
 
-**Test.** `tests/ops/test_notes.py::test_a_force_lapses_with_time_and_once_the_run_has_gone_on`
+**Test.** `tests/start/test_notes.py::test_a_force_lapses_with_time_and_once_the_run_has_gone_on`

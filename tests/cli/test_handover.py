@@ -25,9 +25,10 @@ from swarmfill.cli import main
 from swarmfill.group.events import Handover
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import notes, wire
-from swarmfill.ops.notes import Note
-from swarmfill.ops.voting import Voter
+from swarmfill.ops import wire
+from swarmfill.start import notes
+from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import handover
 from swarmfill.worker.saving.resuming import Ways, enter

@@ -17,7 +17,8 @@ from swarmfill.cli import main
 from swarmfill.group.events import Handover
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import notes, wire
+from swarmfill.ops import wire
+from swarmfill.start import notes
 from swarmfill.state.tree import Tree
 from tests.cli.handovers import NAMES, Pair, await_stop, start, start_voters
 from tests.cli.handovers import run as run

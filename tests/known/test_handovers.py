@@ -8,7 +8,7 @@ import pytest
 import swarmfill
 from swarmfill.ops import handover
 from tests.ops.runs import run as run
-from tests.ops.waiters import alone as alone
+from tests.start.waiters import alone as alone
 
 
 @pytest.mark.xfail(

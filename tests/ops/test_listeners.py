@@ -24,7 +24,7 @@ from tests.ports import free_address
 
 START = """
 import sys, time, swarmfill
-from swarmfill.ops import notes
+from swarmfill.start import notes
 keys, own, other, folder = sys.argv[1:]
 config = swarmfill.Config(credentials=keys, listen=own, neighbors=[other], handover_folder=folder)
 """

@@ -17,7 +17,7 @@ from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
 from swarmfill.ops.survey import survey
-from swarmfill.ops.take_over import TakeOver
+from swarmfill.start.take_over import TakeOver
 from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)

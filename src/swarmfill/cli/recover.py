@@ -12,9 +12,9 @@ from swarmfill.config import Config
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.recovering import descent_of_recovery
 from swarmfill.ops.survey import choose_origin, reserve, survey_stopped
 from swarmfill.ops.trust import exchange
+from swarmfill.start.recovering import descent_of_recovery
 
 
 @click.command()

@@ -25,10 +25,11 @@ from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.ops import handover, notes, twins, wire
+from swarmfill.ops import handover, twins, wire
 from swarmfill.ops.lost import Lost
 from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, watch_expiry
+from swarmfill.start import notes
 from swarmfill.transfer.serve.donor import Donor
 
 log = logging.getLogger(__name__)

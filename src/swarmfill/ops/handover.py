@@ -22,7 +22,8 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, notes, wire
+from swarmfill.ops import looking, wire
+from swarmfill.start import notes
 
 log = logging.getLogger(__name__)
 

@@ -15,7 +15,7 @@ from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import OtherRun, TurnedAway
 from swarmfill.ops import wire
-from swarmfill.ops.notes import Note
+from swarmfill.start.notes import Note
 
 log = logging.getLogger(__name__)
 

@@ -17,8 +17,8 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Outsider, Service, TurnedAway, connect
 from swarmfill.net.revocation import Revocation
-from swarmfill.ops.notes import Note
 from swarmfill.ops.report import Report
+from swarmfill.start.notes import Note
 from swarmfill.transfer.serve.donor import DonorStatistics
 
 PATIENCE_S = 10.0

@@ -22,8 +22,8 @@ from swarmfill.descent import Origin
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
-from swarmfill.ops import notes
-from swarmfill.ops.notes import Note
+from swarmfill.start import notes
+from swarmfill.start.notes import Note
 from swarmfill.state import condition, parity, restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches

@@ -14,7 +14,7 @@ import torch
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
-from swarmfill.ops.notes import Note
+from swarmfill.start.notes import Note
 from swarmfill.torch.member import Standby, Training, Worker
 from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.events import Standing
-from swarmfill.ops import notes
+from swarmfill.start import notes
 from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
 

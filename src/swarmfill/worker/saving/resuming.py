@@ -27,10 +27,11 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.net import revocation
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import OtherRelease
-from swarmfill.ops import looking, notes, trust, wire
-from swarmfill.ops.election import Election, continues
-from swarmfill.ops.notes import Note
-from swarmfill.ops.voting import Voter, written_at_s
+from swarmfill.ops import looking, trust, wire
+from swarmfill.start import notes
+from swarmfill.start.election import Election, continues
+from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter, written_at_s
 from swarmfill.worker.saving import starts
 
 log = logging.getLogger(__name__)

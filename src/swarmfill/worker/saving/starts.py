@@ -11,16 +11,16 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from swarmfill.checkpoint.ancestry import Ancestor
-from swarmfill.checkpoint.holdings import Holdings
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.descent import Dated, Descent, choosing
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.ops import notes
-from swarmfill.ops.choosing import Decision
-from swarmfill.ops.restart import ENTER, Waiter
-from swarmfill.ops.voting import Voter
+from swarmfill.start import notes
+from swarmfill.start.choosing import Decision
+from swarmfill.start.holdings import Holdings
+from swarmfill.start.restart import ENTER, Waiter
+from swarmfill.start.voting import Voter
 
 T = TypeVar("T")
 

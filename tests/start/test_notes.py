@@ -17,10 +17,11 @@ from msgspec.structs import replace
 import swarmfill
 from swarmfill.descent import Origin, choosing, continuing
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import handover, looking, notes, wire
-from swarmfill.ops.recovering import descent_of_recovery
-from swarmfill.ops.take_over import TakeOver
-from swarmfill.ops.voting import Voter
+from swarmfill.ops import handover, looking, wire
+from swarmfill.start import notes
+from swarmfill.start.recovering import descent_of_recovery
+from swarmfill.start.take_over import TakeOver
+from swarmfill.start.voting import Voter
 from tests.checkpoint.folders import run_id
 from tests.ops.runs import run as run
 

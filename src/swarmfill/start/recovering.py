@@ -9,8 +9,9 @@ from swarmfill.group.events import Stage
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, notes, wire
-from swarmfill.ops.choosing import has_ended, overtaking
+from swarmfill.ops import looking, wire
+from swarmfill.start import notes
+from swarmfill.start.choosing import has_ended, overtaking
 
 
 async def descent_of_recovery(

@@ -16,18 +16,19 @@ import pytest
 import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.descent import continuing
-from swarmfill.ops import choosing, looking, notes, restart
+from swarmfill.ops import looking
 from swarmfill.ops.wire import Empty, Saved
+from swarmfill.start import choosing, notes, restart
 from swarmfill.state.tree import Tree
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually
-from tests.ops.machines import pair as pair
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
-from tests.ops.waiters import StillWaiting
-from tests.ops.waiters import alone as alone
 from tests.ports import free_address
+from tests.start.machines import pair as pair
+from tests.start.waiters import StillWaiting
+from tests.start.waiters import alone as alone
 
 LIVE = status_of(report_of("x"))
 STOPPED = status_of(report_of("x"), stalled="no majority", stall_cause="majority", step=10)

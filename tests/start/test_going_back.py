@@ -8,13 +8,14 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.ops import notes, wire
+from swarmfill.ops import wire
+from swarmfill.start import notes
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import starts
 from tests.ops.runs import run as run
-from tests.ops.waiters import StillWaiting
-from tests.ops.waiters import alone as alone
 from tests.ports import free_address
+from tests.start.waiters import StillWaiting
+from tests.start.waiters import alone as alone
 
 
 def test_a_machine_that_goes_back_says_so_until_it_has_founded(tmp_path, monkeypatch):

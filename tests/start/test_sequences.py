@@ -16,11 +16,11 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import notes
-from swarmfill.ops.recovering import descent_of_recovery
-from swarmfill.ops.take_over import TakeOver
-from tests.ops import stage
-from tests.ops.closed_job import Job
+from swarmfill.start import notes
+from swarmfill.start.recovering import descent_of_recovery
+from swarmfill.start.take_over import TakeOver
+from tests.start import stage
+from tests.start.closed_job import Job
 
 log = logging.getLogger(__name__)
 

@@ -15,7 +15,8 @@ import msgspec
 from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import election, restart, take_over, trust, voting, wire
+from swarmfill.ops import trust, wire
+from swarmfill.start import election, restart, take_over, voting
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import saver, starts
 

@@ -18,8 +18,9 @@ from msgspec.structs import replace
 from swarmfill.descent import are_related, is_later, line_of
 from swarmfill.errors import NoRunFound
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, notes, wire
-from swarmfill.ops.notes import Note
+from swarmfill.ops import looking, wire
+from swarmfill.start import notes
+from swarmfill.start.notes import Note
 
 log = logging.getLogger(__name__)
 

@@ -14,13 +14,13 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.descent import Descent, Origin
 from swarmfill.group.events import Handover, Stage, Standing
 from swarmfill.ops import handover as sidecar
-from swarmfill.ops import notes
+from swarmfill.start import notes
 from swarmfill.state.tree import Tree
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import handover, resuming, starts
 from swarmfill.worker.saving.saver import Saver
-from tests.ops.stage import Machine, wait_for
 from tests.ops.statuses import report_of, status_of
+from tests.start.stage import Machine, wait_for
 
 
 @dataclasses.dataclass(eq=False)

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from swarmfill.ops import restart
+from swarmfill.start import restart
 from tests.ports import free_address
 
 

@@ -4,11 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmfill.checkpoint.holdings import Holdings
 from swarmfill.descent import Descent, Origin
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import notes, wire
-from swarmfill.ops.choosing import decide
+from swarmfill.ops import wire
+from swarmfill.start import notes
+from swarmfill.start.choosing import decide
+from swarmfill.start.holdings import Holdings
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving.saver import Saver
 from tests.checkpoint.folders import run_id

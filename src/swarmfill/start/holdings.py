@@ -17,8 +17,8 @@ from swarmfill.checkpoint.locations import Location, Url
 from swarmfill.checkpoint.ranking import EARLIER, Checkpoint
 from swarmfill.descent import are_related, is_later
 from swarmfill.errors import SwarmfillError
-from swarmfill.ops import notes
 from swarmfill.ops.wire import Flaws, Role, Saved
+from swarmfill.start import notes
 
 log = logging.getLogger(__name__)
 

@@ -9,9 +9,10 @@ from swarmfill.config import Config
 from swarmfill.descent import Dated, Origin, are_related, choosing, continuing, line_of, succeeds
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, notes, wire
-from swarmfill.ops.election import rules_out_founding
-from swarmfill.ops.notes import Force, Note
+from swarmfill.ops import looking, wire
+from swarmfill.start import notes
+from swarmfill.start.election import rules_out_founding
+from swarmfill.start.notes import Force, Note
 
 
 class TakeOver:

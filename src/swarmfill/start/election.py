@@ -18,9 +18,10 @@ from swarmfill.errors import NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.ops import looking, notes, wire
-from swarmfill.ops.notes import Note
-from swarmfill.ops.voting import Voter
+from swarmfill.ops import looking, wire
+from swarmfill.start import notes
+from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter
 
 log = logging.getLogger(__name__)
 

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from swarmfill.descent import Origin, choosing, continuing
-from swarmfill.ops import notes
 from swarmfill.ops.handover import note_entered
+from swarmfill.start import notes
 from tests.checkpoint.folders import run_id
-from tests.ops.machines import FIRST, Machine, outcome
-from tests.ops.machines import pair as pair
 from tests.ops.runs import run as run
+from tests.start.machines import FIRST, Machine, outcome
+from tests.start.machines import pair as pair
 
 
 def damage(path):

@@ -22,11 +22,11 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.ops import looking, wire
-from swarmfill.ops.choosing import Decision, decide
-from swarmfill.ops.notes import Note
 from swarmfill.ops.trust import Revoker
-from swarmfill.ops.voting import Voter
 from swarmfill.ops.wire import Empty, Saved
+from swarmfill.start.choosing import Decision, decide
+from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter
 
 log = logging.getLogger(__name__)
 

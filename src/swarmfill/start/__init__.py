@@ -1,0 +1,1 @@
+"""How a machine gets into a run: whether it joins, founds or waits."""
