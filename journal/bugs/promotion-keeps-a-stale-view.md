@@ -1,13 +1,15 @@
-# A promotion keeps stale seeded values that share memory with a changed one
+# A promotion kept stale seeded values that shared memory with a changed one
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
-**How it shows.** The seeded state holds a buffer and views of it, and a standby sets one view. After its promotion the other views are as they were at its join.
+**How it showed.** The seeded state held a buffer and views of it, and a standby set one view. After its promotion the other views were as they had been at its join.
 
-**Cause.** Entries that share memory are kept or replaced together, so that none is detached.
+**Cause.** Entries that share memory or an object were kept or replaced together, so that none would be detached.
 
-**Left to try.** Load the unchanged views in place. Nothing has been tried.
+**Fix.** The unchanged ones among them take the member's values in place, whether they are arrays or containers.
 
-**Test.** None.
+**What remains.** A change is found by comparing bytes, so a write of the same bytes is not one. A buffer that contains the changed view has itself changed, so any stretch of it that no other entry names stays the standby's own.
+
+**Test.** `tests/worker/test_reseeding.py::test_entries_that_share_memory_or_an_object_stay_attached_and_are_not_stale`, and the one after it.
