@@ -32,12 +32,14 @@ from tests.ops.runs import run  # noqa: F401
         ("A6x b6x c6x D5y E5y", ["DE", "Abc?"]),
         ("A7x b6y c6y D5z E5z", ["DE", "A?", "bc?"]),
         ("A6x b6x C5y d5y", ["Ab"]),
+        ("A5! b5!", ["Ab?"]),
+        ("A5! B5!", ["AB"]),
         ("", []),
     ],
 )
 def test_what_a_person_might_choose_is_saved(held, saved):
     """A name, in capitals for a proven member, its step and its root. `?` marks a copy that is in
-    doubt."""
+    doubt, and `!` a root that differs from one that was computed for it."""
     survivors = [
         Survivor(
             name,
@@ -47,6 +49,7 @@ def test_what_a_person_might_choose_is_saved(held, saved):
             "majority",
             int(step),
             (int(step), root.encode()),
+            is_suspect=root == "!" and proven_member,
         )
         for name, step, root in held.split()
         for proven_member in [name.isupper()]

@@ -174,11 +174,12 @@ class Node:
                 context.early_gradients.setdefault(command.step, command)
             case events.Contribute():
                 context.proven, context.lineage = command.proven, command.lineage
+                context.seal = command.step, command.root
                 self._contribute(self._with_new_roots(command))
             case events.RootReport():
                 context.proven, context.lineage = command.proven, command.lineage
                 context.root_report = self._with_new_roots(command)
-                context.disputes = command.disputes
+                context.disputes, context.seal = command.disputes, (command.step, command.root)
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
                 if not context.member:
@@ -434,6 +435,7 @@ class Node:
             self._reset(())
             context.run = stranded.run
         context.stranded_at, context.disputes = stranded.step, stranded.disputes
+        context.seal = stranded.step, stranded.seal
 
     def _caught_up_to(self, step: int) -> None:
         context = self.context

@@ -40,9 +40,17 @@ class Auditing:
         if life.check.broken:
             yield from self._withhold()
             return
-        compared, disputes = life.verified_step is not None, life.verification.disputes
-        life.custody.offered = Copy(life.run or b"", life.step, compared, disputes)
+        life.custody.offered = Copy(life.run or b"", life.step, life.verified_step is not None)
+        self.note_check()
         yield effects.Publish(life.step)
+
+    def note_check(self) -> None:
+        """Keeps what is known of the offered copy with it, since a repair forgets the rest."""
+        life = self._life
+        lineage, seal = life.verification.lineage, b"" if life.check.parts else life.check.root
+        disputes = life.verification.disputes or (lineage.changed and lineage.guarded)
+        if copy := life.custody.offered:
+            life.custody.offered = copy._replace(disputes=disputes, seal=lineage.seal or seal)
 
     def _is_dear(self) -> Flow[bool]:
         """Whether a check of the state takes a noticeable time."""
@@ -108,8 +116,7 @@ class Auditing:
     def report_root(self) -> Flow[None]:
         life = self._life
         life.last_report = self._root_report
-        if offered := life.custody.offered:
-            life.custody.offered = offered._replace(disputes=life.verification.disputes)
+        self.note_check()
         yield effects.Tell(life.last_report)
 
     def answer_audit(self) -> Flow[None]:

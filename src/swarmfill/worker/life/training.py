@@ -116,6 +116,7 @@ class Training:
                 return  # The gradient may have come from the damage.
         else:
             yield from check.hash(fresh=True)
+        self._auditing.note_check()
         hash_s = 0.0 if check.parts else (yield effects.Cost())
         yield effects.Tell(
             msgspec.structs.replace(

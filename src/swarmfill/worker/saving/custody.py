@@ -17,7 +17,9 @@ class Copy(NamedTuple):
     compared: bool = True
     """False while a copy from before a recovery replays the new run, and has yet to match it."""
     disputes: bool = False
-    """It differs from a root in the log."""
+    """It differs from a root in the log, or has changed though no program could do that."""
+    seal: bytes = b""
+    """The root that it had when it was last hashed whole at this step."""
 
 
 class Custody:
@@ -53,6 +55,6 @@ class Custody:
         if not (kept := self.kept) or not (yield effects.Revert()):
             return None
         self._keeping, self.kept, self.offered = False, None, kept
-        yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes))
+        yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes, kept.seal))
         yield effects.Publish(kept.step)
         return kept
