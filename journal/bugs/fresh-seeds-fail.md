@@ -1,18 +1,18 @@
-# In about one simulated run in 12,000, flipped bits and other faults defeat the audit
+# In about one simulated run in 12,000, flipped bits and other faults defeated the audit
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
-**Found by** [50,000 fresh seeds](../fresh-seeds.md) at 2ccecce9. None has been tried on real processes.
+**Found by** [50,000 fresh seeds](../fresh-seeds.md) at 2ccecce9. One of the four failures was the product's, and three were the judge's.
 
-| seed | how it shows |
-| --- | --- |
-| 28006263 | The run is recovered from a wrong state. The judge may be at fault: it takes a restarted worker for the dead senior member of that name, in a story of three against three. |
-| 28022494 | A wrong state wins an audit on one worker's word. Two workers were misbuilt alike, which the judge may have missed. |
-| 28040116 | A step is declared a tie, though its holder could have checked it. An unranked worker's bit flipped after its seal, and nothing seems to have checked it before `apply`. |
-| 28049663 | A sound worker is stopped, since its copy differs from the root that the lost members logged. [Agreeing standbys](agreeing-standbys-stop-for-a-trainers-flip.md) meet the same rule. |
+| seed | whose fault | cause | fix |
+| --- | --- | --- | --- |
+| 28040116 | the product's | A joiner applied an update to reach its second witness's step, and was published with no seal. A flip then entered its next `apply` unchecked, and the pair stopped in a tie. | It seals that step before it publishes. |
+| 28006263 | the judge's | It gave a restarted worker the seniority of the dead member of that name. | It compares incarnations. |
+| 28022494 | the judge's | Two workers each computed the wrong state. One erred while it held only some parts, so the judge counted one author. | A worker that erred during this very pull counts as an author. |
+| 28049663 | the judge's | One root stood against one, and the rival left. Stopping with a rescue file is right. | The judge excuses that stop. The error no longer advises the member's checkpoint, which here was the flipped one. |
 
-Of these, 28006263, 28022494, 28040116, 28049663 still fail. Seeds drift, so one that passes is not thereby shown to be mended.
+**What failed.** The first version of the last fix excused a sound worker's stop after any earlier flip inside `apply`, even one that had long been repaired. The rival must now have gone with its wrong state, at or after the worker's last match. A second right copy still fails the run.
 
-**Left to try.** Stage each as a story, and fix its cause. The judge was not changed.
+**Cost.** Nothing: the root that was just compared with the witness's becomes the seal.
 
-**Test.** `tests/known/test_fresh_seeds.py`
+**Tests.** `tests/lab/simulator/test_judge.py` and `test_one_word.py` stage the causes, but for the author's, and `test_past_seeds.py` plays the seeds.

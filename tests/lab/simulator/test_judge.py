@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmfill.errors import NotReproducible
 from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -12,6 +13,9 @@ from tests.lab.simulator.staging import (
     flip_at,
     flip_in_apply,
     group,
+    hosts,
+    listen,
+    next_step,
     run_briskly_until,
     take_steps,
 )
@@ -61,3 +65,56 @@ def test_an_excuse_does_not_cover_a_part_that_no_state_had():
     assert not world.workers["w1"].seals.verify()
     with pytest.raises(Violation, match="repaired part 3 from a wrong copy"):
         world.checker.replaced(world.workers["w1"], 3)
+
+
+def test_a_worker_that_restarts_under_the_seniors_name_has_no_seniority():
+    take_steps(world := group([Host("w0", compute_s=1.0), *hosts("aaaaaa", 1)]), 5)
+    view = world.checker.latest
+    dead = ["w0", *[name for name in view.voters if name != "w0"][: view.majority - 1]]
+    order = [name for name in view.proven_members if name not in dead]
+    next_step(world)
+    world.timeline.run(0.9)
+    for name in order:  # So that the new `w0` copies the step before, and computes the right one.
+        world.pause(name, 6.0, trainer_only=True)
+    next_step(world)
+    world.timeline.run(0.01)
+    step = world.checker.latest.step
+    for name in order[:2]:
+        world.workers[name].differs_at = step
+    for name in dead:
+        world.kill(name)
+    namesake = world.join(Host("w0"), order)
+    world.timeline.run(20)
+    assert namesake.verified_step == step and not namesake.corrupt
+    assert world.recover(world.live(), order[0]) is None
+    assert world.checker.truth.excuses[-1].doubt is Doubt.PROGRAM
+
+
+def outlives_the_only_trainer():
+    world = group("a")
+    holder = world.join(Host("holder", stable=True), standby=True)
+    take_steps(world, 8)
+    return world, holder, listen(world)
+
+
+def test_a_sound_copy_may_stop_once_its_only_rival_has_gone():
+    world, holder, said = outlives_the_only_trainer()
+    world.pause("holder", 3.0, trainer_only=True)
+    flip_in_apply(world, "w0")
+    take_steps(world, 2)
+    world.leave("w0")
+    world.timeline.run(15)
+    assert holder.lane.dead and said("holder stops, but only one worker had computed")
+
+
+def test_but_not_for_a_flip_that_was_repaired():
+    world, holder, _ = outlives_the_only_trainer()
+    world.join(Host("w1"))
+    take_steps(world, 8)
+    flip_in_apply(world, "w1")
+    take_steps(world, 8)
+    world.leave("w1")
+    world.leave("w0")
+    holder.life.verification.disputes = True
+    with pytest.raises(Violation, match="holder is sound, and was stopped"):
+        world.checker.stopped(holder, NotReproducible("for no reason"))

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from swarmfill.group.events import Reloading
+from swarmfill.group.events import AskSecond, Reloading
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire, RequestKind
 from swarmfill.group.paxos import recovery
@@ -435,3 +435,20 @@ def test_a_donor_that_was_asked_about_its_own_parts_is_no_second_witness(place):
     world.timeline.run(45)
     assert not said("fails") and keeps_its_first_state(world) and joiner.training
     assert not world.checker.truth.excuses
+
+
+def test_a_joiner_that_applies_an_update_to_reach_its_second_witness_seals_it():
+    world = group([Host("w0"), Host("w1", nat="A")])
+    take_steps(world, 5)
+    joiner = world.join(Host("new"), ("w0",))
+    tell, asked_at = joiner.tell, []
+
+    def ask_for_the_next_step(command):
+        if isinstance(command, AskSecond):
+            asked_at.append(command.step)
+            command = AskSecond(command.step + 1, command.donor, command.turn)
+        tell(command)
+
+    joiner.tell = ask_for_the_next_step
+    run_briskly_until(world, lambda: joiner.verified_step is not None)
+    assert joiner.step == asked_at[0] + 1 and joiner.life.check.is_sealed

@@ -36,6 +36,7 @@ class Process(Holder, Protocol):
     defect: model.Defect
     flips: int
     erred: bool
+    erred_in_pull: bool
     corrupt: bool
     wild: bool
 

@@ -226,7 +226,8 @@ def changed_at_rest(step: int, parts: Sequence[str] = ()) -> NotReproducible:
 def left_in_dispute(step: int) -> NotReproducible:
     return NotReproducible(
         f"The other members are gone, and this copy of step {step} differs from the root that they "
-        "logged. A bit may have flipped in it, so prefer a member's checkpoint to its rescue file."
+        "logged. A bit has flipped here or there, and nobody can say where. Both states were left "
+        "as they are. A checkpoint from before they differed is safe."
     )
 
 
