@@ -14,8 +14,11 @@ import click
 @click.option("--runs", type=click.IntRange(1, 10**12), default=1, help="Each has the next seed.")
 @click.option("--processes", type=click.IntRange(1, 1024), help="By default one for each core.")
 @click.option("--keep-going", is_flag=True, help="List every failing seed, not only the first.")
+@click.option("--list-silent", is_flag=True, help="List the seeds that were excused in silence.")
 @click.option("--trace", is_flag=True, help="Print what happens in one run.")
-def simulate(seed: int, runs: int, processes: int | None, keep_going: bool, trace: bool) -> None:
+def simulate(
+    seed: int, runs: int, processes: int | None, keep_going: bool, list_silent: bool, trace: bool
+) -> None:
     """Play random faults on a simulated group, heal it, and check every promise.
 
     Exits 0 if all hold. Otherwise it prints the command that replays the failure, and exits 1.
@@ -38,10 +41,14 @@ def simulate(seed: int, runs: int, processes: int | None, keep_going: bool, trac
         return
     processes = min(runs, processes or len(os.sched_getaffinity(0)))
     began, failures, steps, simulated_s = time.monotonic(), 0, 0, 0.0
-    doubts = Counter[str]()
+    wrong, told, silent = 0, Counter[str](), Counter[str]()
     for each in batch.outcomes(range(seed, seed + runs), processes):
         steps, simulated_s = steps + each.steps, simulated_s + each.simulated_s
-        doubts.update(doubt.value for doubt in each.doubts)
+        wrong += each.had_wrong_state
+        if excuse := each.excuse:
+            (told if excuse.is_told else silent)[excuse.doubt.value] += 1
+            if list_silent and not excuse.is_told:
+                click.echo(f"Seed {each.seed} went on: {excuse.what}, but {excuse.doubt.value}.")
         if each.failure:
             failures += 1
             click.echo(f"Seed {each.seed} failed: {each.failure}")
@@ -52,6 +59,11 @@ def simulate(seed: int, runs: int, processes: int | None, keep_going: bool, trac
         f"{runs - failures:,} of {runs:,} runs kept every promise: {steps:,} steps and "
         f"{simulated_s:,.0f} simulated seconds in {time.monotonic() - began:,.1f} s."
     )
-    for why, count in sorted(doubts.items()):
-        click.echo(f"In {count:,} a wrong state won or tied, but {why}.")
+    click.echo(f"Of {wrong:,} that had a wrong state, {_excused(told.total(), silent.total())}.")
+    for why in sorted(told + silent):
+        click.echo(f"  Since {why}: {_excused(told[why], silent[why])}.")
     raise click.exceptions.Exit(1 if failures else 0)
+
+
+def _excused(told: int, silent: int) -> str:
+    return f"{told:,} stopped or asked, and {silent:,} went on in silence"

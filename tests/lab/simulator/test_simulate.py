@@ -9,6 +9,7 @@ from click.testing import CliRunner
 from swarmfill.cli import main
 from swarmfill.group.allreduce.sums import Sum
 from swarmfill.lab.simulator import story
+from tests.lab.simulator.staging import flip_in_apply, group, take_steps
 
 
 @pytest.mark.parametrize("first", range(0, 100, 20))
@@ -49,3 +50,18 @@ def test_a_failure_names_the_seed_that_replays_it(monkeypatch):
     assert result.exit_code == 1 and "Replay" in result.output, (result.exception, result.output)
     replay = CliRunner().invoke(main, result.output.split("Replay: swarmfill ")[1])
     assert replay.exit_code == 1 and "promise 4" in replay.output
+
+
+def test_excuses_are_counted_by_whether_anybody_was_told(monkeypatch):
+    def play(seed):
+        take_steps(world := group(("a", "aa", "aaa", "aaa")[seed]), 5)
+        if seed < 3:
+            flip_in_apply(world, "w0")
+        world.timeline.run(3)
+        return world
+
+    monkeypatch.setattr(story, "play", play)
+    lines = CliRunner().invoke(main, "lab simulate --runs 4 --processes 1 --list-silent").output
+    assert "Of 3 that had a wrong state, 1 stopped or asked, and 1 went on in silence." in lines
+    assert "no right copy was alive: 0 stopped or asked, and 1 went on in silence." in lines
+    assert lines.count("went on: ") == lines.count("Seed 0 went on: ") == 1

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from swarmfill.lab.simulator import story
-from swarmfill.lab.simulator.doubts import Doubt
+from swarmfill.lab.simulator.truth import Excuse
 from swarmfill.lab.simulator.violation import Violation
 
 
@@ -17,8 +17,9 @@ class Outcome(NamedTuple):
     failure: str | None
     simulated_s: float = 0.0
     steps: int = 0
-    doubts: frozenset[Doubt] = frozenset()
-    """Why a wrong state was let pass."""
+    had_wrong_state: bool = False
+    excuse: Excuse | None = None
+    """Why a wrong state was let pass: the first time in silence, or else the first time."""
 
 
 def outcome(seed: int) -> Outcome:
@@ -28,8 +29,10 @@ def outcome(seed: int) -> Outcome:
         return Outcome(seed, str(violation))
     except Exception as error:
         return Outcome(seed, f"a worker crashed: {error!r}")
-    steps, excuses = len(world.checker.step_times), world.checker.truth.excuses
-    return Outcome(seed, None, world.timeline.now, steps, frozenset(e.doubt for e in excuses))
+    checker = world.checker
+    excuse = min(checker.truth.excuses, key=lambda each: each.is_told, default=None)
+    was_wrong = checker.flipped or bool(excuse)
+    return Outcome(seed, None, world.timeline.now, len(checker.step_times), was_wrong, excuse)
 
 
 def outcomes(seeds: range, processes: int) -> Iterator[Outcome]:
