@@ -1,6 +1,6 @@
 # A standby saves its disputed copy over the checkpoint
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 
@@ -8,10 +8,10 @@ Subject: Operators. Rank 2. Open.
 
 **Cause.** `pull` and `recover` asked whether a copy was disputed, and a worker's own save did not.
 
-The good checkpoint stays as the earlier file.
+The good checkpoint stayed as the earlier file.
 
 **Tried, and undone.** In 31026a00 every save of such a copy went beside its path. That took in rescue files, whose test failed.
 
-**Left to try.** Doubt only the program's own saves.
+**Fix.** A checkpoint of a disputed copy goes beside its path, and is marked as doubted. A rescue file and a handover's copy replace nobody's file, so they keep their names. A copy that is sound but disputed goes beside too, until an audit has cleared it.
 
 **Test.** `tests/worker/test_disputed_saves.py`

@@ -1,6 +1,7 @@
 """A holder's live copy, and its last checkpoint, when its storage is slow or away."""
 
 import contextlib
+import dataclasses
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from swarmfill.checkpoint import captures
 from swarmfill.checkpoint.bucket import upload
 from swarmfill.cli import hold
 from swarmfill.outer.holder import Holder
+from swarmfill.start import notes
 from swarmfill.worker.saving import backup
 from swarmfill.worker.sidecar import launcher
 from tests.checkpoint.buckets import bucket as bucket
@@ -91,3 +93,20 @@ def test_a_holder_holds_before_its_volume_is_mounted_and_saves_afterwards(run):
     holder = run.holder("h0", "w0", "--checkpoint", file)
     file.parent.mkdir()
     assert holder.stdout.readline() == f"Saved {file}.\n"
+
+
+@pytest.mark.parametrize("has_folder", [True, False])
+def test_a_holder_writes_its_checkpoint_at_a_handover(run, has_folder):
+    file, folder = run.folder / "run.safetensors", run.folder / "kept"
+    founder = run.trainer("w0", handover_folder=folder)
+    settings = {"handover_folder": folder} if has_folder else {}
+    holder = run.holder("h0", "w0", "--checkpoint", file, **settings)
+    assert holder.stdout.readline() == f"Saved {file}.\n"
+    founder.train()
+    assert not run.command("handover", "w0", "--yes").exit_code
+    assert holder.wait() and holder.stdout.read() == f"Saved {file}.\n"
+    founder.leave()
+    assert swarmfill.restore(build(Model()).state, file) == founder.worker.core.step
+    own = notes.folder_of(dataclasses.replace(run.config("h0"), handover_folder=folder), "h0")
+    if has_folder:  # Its copy is still the newest, and not one that a checkpoint has followed.
+        assert not notes.has_saved(own, notes.read_final(own))

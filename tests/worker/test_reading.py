@@ -33,7 +33,9 @@ class Stalled:
         self.saver = Saver(credentials, "step", lambda: b"r" * 16, require_sound=self._check)
         self.saver.publish(7, Tree(self.state).capture())
         self._pool, self._began = pool, threading.Event()
-        self._saved = pool.submit(self.saver.save, folder / "file", False, True, self._stall)
+        self._saved = pool.submit(
+            self.saver.save_checkpoint, folder / "file", False, True, self._stall
+        )
         assert self._began.wait(60)
 
     def _stall(self):
@@ -55,7 +57,7 @@ class Stalled:
     def assert_saves_the_earlier_step(self):
         self.back.set()
         restored = {name: np.zeros_like(each) for name, each in self.state.items()}
-        assert swarmfill.restore(restored, self._saved.result(60)) == 7
+        assert swarmfill.restore(restored, self._saved.result(60).path) == 7
         assert all((restored[name] == each).all() for name, each in new_state().items())
 
 

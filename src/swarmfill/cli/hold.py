@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import logging
 import signal
 import time
@@ -31,7 +32,8 @@ _FIRST_RETRY_S = 5
     "--checkpoint",
     metavar="FILE",
     type=Place(dir_okay=False, readable=False, path_type=Path),
-    help="Save the state to this file or bucket's URL at an interval, and when stopped.",
+    help="Save the state to this file or bucket's URL at an interval, at a handover, and when "
+    "stopped.",
 )
 @click.option(
     "--every",
@@ -50,7 +52,7 @@ def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> No
         raise ConfigError("--every needs --checkpoint.")
     if checkpoint:
         destinations.check(checkpoint)
-    with Holder(config) as holder:
+    with Holder(config, functools.partial(_save_at_handover, checkpoint)) as holder:
         stops: list[int] = []
 
         def stop(number: int, _: object) -> None:
@@ -86,6 +88,15 @@ def _save_last(holder: Holder, checkpoint: Location, saved_step: int | None) -> 
         if holder.has_trainers:
             return
         holder.catch_up()
+
+
+def _save_at_handover(checkpoint: Location | None, holder: Holder) -> None:
+    """Machines that are replaced for an upgrade lose their own copies of this step."""
+    try:
+        if checkpoint:
+            _save(holder, checkpoint, is_last=True)
+    except (SwarmfillError, OSError) as error:
+        log.error("No checkpoint was saved at the handover: %s", error)
 
 
 def _save(holder: Holder, checkpoint: Location, is_last: bool = False) -> None:

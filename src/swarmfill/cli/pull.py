@@ -94,8 +94,10 @@ def pull(
         )
     took_s = time.monotonic() - started
     donors = [source.address for source in pulled.sources.values()]
-    with contextlib.suppress(SwarmfillError):  # The file is safe, whatever has expired since.
-        asyncio.run(announce_checkpoint(pulled.run, donors, Credentials.load(config.credentials)))
+    if not placed.reason:  # Otherwise the checkpoint is as old as before.
+        with contextlib.suppress(SwarmfillError):  # The file is safe, whatever has expired since.
+            credentials = Credentials.load(config.credentials)
+            asyncio.run(announce_checkpoint(pulled.run, donors, credentials))
     if as_json:
         fields = "step", "state_bytes", "wire_bytes", "bytes_by_source", "witnesses"
         rest = {

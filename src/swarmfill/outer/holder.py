@@ -36,8 +36,9 @@ _UPDATE_S = 30.0
 class Holder:
     """Pulls the state, and then follows the run on a thread of its own until it is closed."""
 
-    def __init__(self, config: Config) -> None:
-        self._progress = Progress()
+    def __init__(self, config: Config, on_handover: Callable[[Holder], object] = bool) -> None:
+        """`on_handover` runs on that thread, and may `save` the step at which the run has ended."""
+        self._progress, self._on_handover = Progress(), on_handover
         self._failure: BaseException | None = None
         copies: list[Location] = []
         enter = functools.partial(self._enter, copies)
@@ -138,6 +139,7 @@ class Holder:
         self.close()
 
     def _follow(self) -> None:
+        self._engine.on_handover = lambda: self._on_handover(self)
         try:
             self._engine.run(self._engine.life.stand_by())
         except BaseException as error:  # `wait` raises it on the caller's thread.
