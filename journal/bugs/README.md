@@ -187,6 +187,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [One flipped bit ended a run of two, although a new standby held the right state too](one-donor-and-one-witness-count-as-one.md) | Fixed |
 | 1 | [The log confirmed a checkpoint with a flipped frozen weight](log-confirms-a-flipped-frozen-weight.md) | Fixed |
 | 1 | [Two copies of a flipped bit outvoted the root that their donor had given](two-copies-of-a-flip-win.md) | Fixed |
+| 1 | [With the cycle collector off, memory grew at every step](collector-off-leaks-every-step.md) | Fixed |
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
 | 2 | [A DiLoCo's standby was promoted with the buffers of the day that it joined](promoted-diloco-standby-keeps-stale-seeded.md) | Fixed |
 | 2 | [A bit that flipped between `restore` and `found` became the run's](flip-after-restore-becomes-the-run.md) | Fixed |
@@ -211,7 +212,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
-| 2 | [A promotion keeps stale seeded values that share memory with a changed one](promotion-keeps-a-stale-view.md) | Open |
+| 2 | [A promotion kept stale seeded values that shared memory with a changed one](promotion-keeps-a-stale-view.md) | Fixed |
 | 2 | [A repair keeps the statistics that the flipped weight has ruined](repair-keeps-ruined-statistics.md) | Fixed |
 | 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
@@ -230,7 +231,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A swap of a few frozen rows, or of weights on a GPU, could reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
-| 2 | [In about one simulated run in 12,000, flipped bits and other faults defeat the audit](fresh-seeds-fail.md) | Open |
+| 2 | [In about one simulated run in 12,000, flipped bits and other faults defeated the audit](fresh-seeds-fail.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Closed |
 | 2 | [New views of a partly loaded state could found a run](new-views-hide-a-partial-load.md) | Fixed |
@@ -247,6 +248,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
+| 2 | [`recover` and `pull` took a last survivor's flipped state, although its own seal contradicted it](last-survivor-contradicts-its-seal.md) | Fixed |
 | 2 | [`recover` and `pull` took a standby's suspect copy in silence, once the members had died](suspect-standby-passes-for-sound.md) | Fixed |
 | 3 | [A `Replica` with a flipped bit slows a pull, or ends a join, while it evaluates](busy-flipped-donor-gives-no-root.md) | Open |
 | 3 | [A flip inside `apply` stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Limit |
@@ -360,6 +362,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
 | 1 | [An old file `found` started a second run beside live neighbors](leftover-found-starts-a-second-run.md) | Fixed |
 | 1 | [An old handover's copy was restored in place of an earlier or missing checkpoint](old-handover-copy-undoes-going-back.md) | Fixed |
+| 1 | [An unattended restart chose between two different states by chance](restart-settles-a-tie-by-chance.md) | Fixed |
 | 1 | [Fifteen seconds without threads end every member](thread-limit-ends-every-member.md) | Fixed |
 | 1 | [Going back in a bucket went too far](going-back-in-a-bucket-goes-too-far.md) | Fixed |
 | 1 | [In a closed job, going back raced the vote of a pending handover](going-back-races-the-handovers-vote.md) | Fixed |
@@ -403,10 +406,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
 | 2 | [A forced founder yielded to another machine's restore, and then founded too](forced-founder-yields-and-founds.md) | Fixed |
-| 2 | [A forked child that fails with its worker open leaves no rescue file](forked-child-leaves-no-file.md) | Open |
+| 2 | [A forked child that fails with its worker open leaves no rescue file](forked-child-leaves-no-file.md) | Fixed |
 | 2 | [A founder with no copy failed at each start, and all waited for it](founder-killed-while-saving-stops-all.md) | Fixed |
+| 2 | [A fresh model took the name of another run's checkpoint](fresh-model-displaces-a-checkpoint.md) | Fixed |
 | 2 | [A handover's note passed for a saved copy, so the last survivor could not be recovered](note-passes-for-a-saved-copy.md) | Fixed |
 | 2 | [A holder answered `/ready` in the middle of its pull](holder-is-ready-in-mid-pull.md) | Fixed |
+| 2 | [A holder did not write its checkpoint at a handover](holder-saves-nothing-at-a-handover.md) | Fixed |
 | 2 | [A holder's first save could keep it from applying any update](holders-first-save-blocks-its-updates.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
@@ -425,15 +430,16 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A pending handover replaced the state that the operator had gone back to](going-back-is-undone-by-a-handover.md) | Fixed |
 | 2 | [A power cut could take the name of a rescue file](rescue-files-name-is-not-synced.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
+| 2 | [A restored run accepted a name that its waiting machines knew to be revoked](founder-ignores-waiting-machines-revocations.md) | Fixed |
 | 2 | [A revoked worker's key could be certified under a new name](revoked-key-gets-a-new-name.md) | Fixed |
 | 2 | [A run could be founded from a partly restored state](failed-restore-leaves-a-usable-mixture.md) | Fixed |
-| 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Limit |
+| 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Closed |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
 | 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Closed |
 | 2 | [A second restore kept a restarted run from its file](second-restore-loses-the-file.md) | Fixed |
 | 2 | [A standby could still replace a member's seeded state](standby-replaces-seeded-state-again.md) | Fixed |
-| 2 | [A standby saves its disputed copy over the checkpoint](disputed-standby-saves-over-the-checkpoint.md) | Open |
+| 2 | [A standby saves its disputed copy over the checkpoint](disputed-standby-saves-over-the-checkpoint.md) | Fixed |
 | 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
@@ -566,7 +572,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A pull that spanned a recovery or a handover saved nothing](pull-across-a-recovery-fails.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
-| 4 | [A save that goes beside the checkpoint keeps the alert for old checkpoints quiet](save-beside-quiets-the-alert.md) | Open |
+| 4 | [A save that goes beside the checkpoint keeps the alert for old checkpoints quiet](save-beside-quiets-the-alert.md) | Fixed |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
 | 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |

@@ -1,6 +1,6 @@
 # A run founded from a lone file that is older than a revocation accepts that name
 
-Subject: Operators. Rank 2. Limit.
+Subject: Operators. Rank 2. Closed: [the guarantees](../../docs/guarantees.md#what-no-design-can-promise) state it.
 
 **Found by.** A reading of the project's own record, by a model.
 
