@@ -16,7 +16,7 @@ The table shows how far weights moved in 1,000 rounds at 4 bits, when a mask hel
 | One value in 64, bfloat16 model | 16 | 1.4 | -0.9 ± 1.3 | 0.0 ± 0.3 |
 
 One bit of a hash of each block's values now says which way its ties go, in the tensor code, the native offer and the sum. Decoding is unchanged, and so is every stored state.
-A direction that depends only on the position would leave each weight its drift. A level for zero would change the rows' format.
+A direction that depends only on the position would leave each weight its drift. A level for zero changes the rows' format, and came later.
 
 Cost: the offer of a 7B model's part takes 18 ms on one core, where it took 12. The noise itself [has its own entry](masked-weights-get-noise.md).
 

@@ -161,15 +161,15 @@ PyObject *copy_floats(PyObject *module, PyObject *args) {
    The codes and the scale are each rounded up or down so that their mean is right. The nearest level
    is the one that a large term is on already, so rounding to that would erase every small term. See
    journal/bugs/sum-rounds-the-lighter-worker-away.md. */
-static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t start, const Term *terms, size_t count, int bits, uint64_t seed) {
-    const int top = (1 << bits) - 1, bytes = ROW_VALUES * bits / 8;
+static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t start, const Term *terms, size_t count, int top, uint64_t seed) {
+    const int bits = bits_for(top), mask = (1 << bits) - 1, bytes = ROW_VALUES * bits / 8;
     float total[ROW_VALUES] = {0};
     for (const Term *term = terms; term < terms + count; term++) {
         const uint8_t *row = (uint8_t *)term->view.buf + start;
         float scale = term->weight * (Word){(uint32_t)row[0] << 16 | (uint32_t)row[1] << 24}.value;
         for (int lane = 0; lane < 8 / bits; lane++)
             for (int at = 0; at < bytes; at++)
-                total[lane * bytes + at] += scale * ((row[SCALE_BYTES + at] >> lane * bits & top) - top / 2.0f);
+                total[lane * bytes + at] += scale * ((row[SCALE_BYTES + at] >> lane * bits & mask) - top / 2.0f);
     }
     int32_t largest = 0;
     for (int at = 0; at < ROW_VALUES; at++) largest = GREATER(largest, magnitude(total[at]));
@@ -195,32 +195,33 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     }
 }
 
-static size_t unit_bytes(int bits) { return bits == 32 ? sizeof(float) : row_bytes(bits); }
+static size_t unit_bytes(int top) { return top ? row_bytes(top) : sizeof(float); }
 
-WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int bits, uint64_t seed) {
-    for (size_t start = 0; start < size; start += unit_bytes(bits)) {
-        if (bits == 4) add_row(out, start, terms, count, 4, seed);
-        else add_row(out, start, terms, count, 2, seed);
+WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int top, uint64_t seed) {
+    for (size_t start = 0; start < size; start += unit_bytes(top)) {
+        if (top == 14) add_row(out, start, terms, count, 14, seed);
+        else if (top == 15) add_row(out, start, terms, count, 15, seed);
+        else add_row(out, start, terms, count, 3, seed);
     }
 }
 
 PyObject *add_up(PyObject *module, PyObject *args) {
     Py_buffer out;
     PyObject *list;
-    int bits;
+    int top;
     unsigned long long step;
-    if (!PyArg_ParseTuple(args, "w*O!iK", &out, &PyList_Type, &list, &bits, &step)) return NULL;
+    if (!PyArg_ParseTuple(args, "w*O!iK", &out, &PyList_Type, &list, &top, &step)) return NULL;
     size_t wanted = PyList_GET_SIZE(list), count = 0;
     Term *terms = zeroed(wanted + 1, sizeof *terms);
     if (!terms) PyErr_NoMemory();
-    else if (!wanted || (bits != 32 && bits != 4 && bits != 2) || out.len % unit_bytes(bits))
-        PyErr_SetString(PyExc_ValueError, "a sum has terms, of whole values at 32 bits or whole rows at 4 or 2");
+    else if (!wanted || (top && !is_top(top)) || out.len % unit_bytes(top))
+        PyErr_SetString(PyExc_ValueError, "a sum has terms, of whole float32 values or whole rows");
     while (!PyErr_Occurred() && count < wanted && PyArg_Parse(PyList_GET_ITEM(list, count), "(y*f)", &terms[count].view, &terms[count].weight))
         if (terms[count++].view.len != out.len) PyErr_SetString(PyExc_ValueError, "each term is as long as the sum");
     if (!PyErr_Occurred()) {
         Py_BEGIN_ALLOW_THREADS
-        if (bits == 32) add_floats(out.buf, out.len, terms, count);
-        else add_rows(out.buf, out.len, terms, count, bits, mixed(step));
+        if (!top) add_floats(out.buf, out.len, terms, count);
+        else add_rows(out.buf, out.len, terms, count, top, mixed(step));
         Py_END_ALLOW_THREADS
     }
     while (count) PyBuffer_Release(&terms[--count].view);

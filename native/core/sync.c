@@ -47,18 +47,18 @@ static void offer_run(Share *share, size_t start, size_t stop) {
     Offer offer = share->pass->offer;
     size_t rows = (stop - start) / ROW_VALUES, rest = (stop - start) % ROW_VALUES;
     offer.synced += start * offer.synced_width, offer.live += start * offer.live_width;
-    offer.rows += start / ROW_VALUES * row_bytes(offer.bits);
+    offer.rows += start / ROW_VALUES * row_bytes(offer.top);
     build->offer(offer, rows, &share->size);
     if (!rest) return;
     uint8_t synced[4 * ROW_VALUES] = {0}, live[4 * ROW_VALUES] = {0};
     offer.synced = memcpy(synced, offer.synced + rows * ROW_VALUES * offer.synced_width, rest * offer.synced_width);
     offer.live = memcpy(live, offer.live + rows * ROW_VALUES * offer.live_width, rest * offer.live_width);
-    offer.rows += rows * row_bytes(offer.bits);
+    offer.rows += rows * row_bytes(offer.top);
     build->offer(offer, 1, &share->size);
 }
 
 static Step step_from(Step step, size_t start) {
-    size_t row = start / ROW_VALUES * row_bytes(step.bits);
+    size_t row = start / ROW_VALUES * row_bytes(step.top);
     step.synced += start * step.width, step.momentum += start * step.width, step.total += row;
     if (step.own) step.own += row, step.shift += start * sizeof(float);
     if (step.epsilons) step.epsilons += start / ROW_VALUES * sizeof(float);
@@ -182,16 +182,16 @@ static bool require(bool condition, const char *rule) {
     return condition;
 }
 
-static bool take_part(Pass *pass, const Py_buffer *part, int width, int bits, int halves) {
-    if (!require(width == 2 || width == 4, "a value has 2 or 4 bytes") || !require(bits == 2 || bits == 4, "a code has 2 or 4 bits") ||
+static bool take_part(Pass *pass, const Py_buffer *part, int width, int top, int halves) {
+    if (!require(width == 2 || width == 4, "a value has 2 or 4 bytes") || !require(is_top(top), "the top code is 3, 14 or 15") ||
         !require(part->len && part->len % (2 * width) == 0, "a part is some weights, and as many values of momentum"))
         return false;
     pass->part = part->buf, pass->values = part->len / (2 * width), pass->width = width, pass->halves = halves;
     return true;
 }
 
-static bool require_rows(const Pass *pass, const Py_buffer *rows, int bits) {
-    return require((size_t)rows->len >= rows_in(pass->values) * row_bytes(bits), "there is a row for each 64 values");
+static bool require_rows(const Pass *pass, const Py_buffer *rows, int top) {
+    return require((size_t)rows->len >= rows_in(pass->values) * row_bytes(top), "there is a row for each 64 values");
 }
 
 static bool take_ranges(const Py_buffer *view, Ranges *ranges) {
@@ -217,13 +217,13 @@ static void release(Py_buffer **views) {
 PyObject *sync_offer(PyObject *module, PyObject *args) {
     Pass pass = {.work = offer_run};
     Py_buffer part, live, rows;
-    int width, bits, threads, flipped = 0;
+    int width, top, threads, flipped = 0;
     PyObject *before, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&iy*iy*w*i|p", variant_converter, &pass.variant, &threads, &part, &width, &live, &rows, &bits, &flipped)) return NULL;
-    if (take_part(&pass, &part, width, bits, 1) && require_rows(&pass, &rows, bits) &&
+    if (!PyArg_ParseTuple(args, "O&iy*iy*w*i|p", variant_converter, &pass.variant, &threads, &part, &width, &live, &rows, &top, &flipped)) return NULL;
+    if (take_part(&pass, &part, width, top, 1) && require_rows(&pass, &rows, top) &&
         require((size_t)live.len == 2 * pass.values || (size_t)live.len == 4 * pass.values, "there is a live value for each weight") &&
         (before = new_hashes(&pass, &pass.before))) {
-        pass.offer = (Offer){part.buf, live.buf, rows.buf, width, live.len / pass.values, bits, flipped};
+        pass.offer = (Offer){part.buf, live.buf, rows.buf, width, live.len / pass.values, top, flipped};
         Size size = run_pass(&pass, threads);
         result = Py_BuildValue("Nd", before, size.largest_scale < SCALE_LIMIT ? sqrt(size.squares) : INFINITY);
     }
@@ -239,11 +239,11 @@ PyObject *sync_step(PyObject *module, PyObject *args) {
     int threads;
     PyObject *before = NULL, *after = NULL, *result = NULL;
     if (!PyArg_ParseTuple(args, "O&iw*iy*ifffIy*|y*y*w*y*", variant_converter, &pass.variant, &threads, &part, &step->width, &total,
-                          &step->bits, &step->share, &step->beta, &step->rate, &turn, &still, &own, &own_still, &shift, &epsilons))
+                          &step->top, &step->share, &step->beta, &step->rate, &turn, &still, &own, &own_still, &shift, &epsilons))
         return NULL;
-    if (take_part(&pass, &part, step->width, step->bits, 2) && require_rows(&pass, &total, step->bits) &&
+    if (take_part(&pass, &part, step->width, step->top, 2) && require_rows(&pass, &total, step->top) &&
         take_ranges(&still, &pass.still) && take_ranges(&own_still, &pass.own_still) &&
-        (!own.obj || (require_rows(&pass, &own, step->bits) && require((size_t)shift.len == 4 * pass.values, "the shift has a float32 for each weight"))) &&
+        (!own.obj || (require_rows(&pass, &own, step->top) && require((size_t)shift.len == 4 * pass.values, "the shift has a float32 for each weight"))) &&
         require(!epsilons.len || (size_t)epsilons.len == 4 * rows_in(pass.values), "there is a float32 epsilon for each row") &&
         (before = new_hashes(&pass, &pass.before)) && (after = new_hashes(&pass, &pass.after))) {
         step->synced = part.buf, step->momentum = step->synced + part.len / 2, step->total = total.buf;

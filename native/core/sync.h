@@ -7,9 +7,12 @@
 /* A row of an offer is a bfloat16 scale and then the codes of so many values. */
 enum { ROW_VALUES = 64, SCALE_BYTES = 2 };
 
-static inline size_t row_bytes(int bits) { return SCALE_BYTES + ROW_VALUES * (size_t)bits / 8; }
+/* A value is (code - top / 2) * scale, where the top code is 3, 14 or 15. Only 14 has a level for zero. */
+static inline bool is_top(int top) { return top == 3 || top == 14 || top == 15; }
+static inline int bits_for(int top) { return top > 3 ? 4 : 2; }
+static inline size_t row_bytes(int top) { return SCALE_BYTES + ROW_VALUES * (size_t)bits_for(top) / 8; }
 
-/* No level is zero, so a zero lies midway between two. Always rounding such ties upwards would make
+/* If no level is zero, a zero lies midway between two. Always rounding such ties upwards would make
    untrained weights drift. A hash of the row's values therefore says which way they go: the sum of
    each value's bits times its factor. To round downwards, a row is encoded as its own negative and
    its codes are inverted. See journal/bugs/untrained-weights-drift.md. */
@@ -22,7 +25,7 @@ static inline uint32_t tie_mask(uint32_t hash) { return -(hash >> 31); }
 typedef struct {
     const uint8_t *synced, *live;
     uint8_t *rows;
-    int synced_width, live_width, bits;
+    int synced_width, live_width, top;
     int flipped; /* Each row's ties go the other way. */
 } Offer;
 
@@ -36,7 +39,7 @@ typedef struct {
     const uint8_t *total, *own; /* The rows of the group's sum, and of this worker's offer. */
     uint8_t *shift;             /* In float32. Like `own`, it is NULL if this worker made no offer. */
     const uint8_t *epsilons;    /* For each row, the live values' float32 epsilon. It may be NULL. */
-    int width, bits;
+    int width, top;
     float share, beta, rate;
     uint32_t dither; /* Of the first value. */
 } Step;

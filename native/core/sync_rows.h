@@ -67,21 +67,21 @@ INLINE float scale_of(const uint8_t *row) { return (Word){(uint32_t)row[0] << 16
 
 /* Byte j of the codes holds value j, and in its higher bits the values that lie whole multiples of
    the codes' length further on. */
-INLINE Floats levels_of(const uint8_t *row, int at, const int bits) {
-    const int bytes = ROW_VALUES * bits / 8, top = (1 << bits) - 1;
-    Words codes = load_bytes(row + SCALE_BYTES + at % bytes) >> at / bytes * bits & top;
+INLINE Floats levels_of(const uint8_t *row, int at, const int top) {
+    const int bits = bits_for(top), bytes = ROW_VALUES * bits / 8, mask = (1 << bits) - 1;
+    Words codes = load_bytes(row + SCALE_BYTES + at % bytes) >> at / bytes * bits & mask;
     return __builtin_convertvector((Ints)codes, Floats) - top / 2.0f;
 }
 
 /* Gives the scale's bits as a float32's. */
-INLINE uint32_t subtract_row(Offer offer, Floats *moved, const int synced_width, const int live_width, const int bits) {
+INLINE uint32_t subtract_row(Offer offer, Floats *moved, const int synced_width, const int live_width, const int top) {
     Ints sizes = {0}; /* Magnitudes are in the order of their bits, and a NaN's come after all. */
     fetch(offer.synced, synced_width, AHEAD_BYTES), fetch(offer.live, live_width, AHEAD_BYTES);
     EACH_VECTOR(at) {
         moved[at / LANES] = load(offer.synced, at, synced_width) - load(offer.live, at, live_width);
         sizes = greater(sizes, (Ints)moved[at / LANES] & MAGNITUDE);
     }
-    Word largest = {greatest(sizes)}, scale = {.value = largest.value * (float)(2.0 / ((1 << bits) - 1))};
+    Word largest = {greatest(sizes)}, scale = {.value = largest.value * (float)(2.0 / top)};
     return largest.bits > INFINITE ? QUIET_NAN : ROUNDED(scale.bits) & 0xffff0000;
 }
 
@@ -94,8 +94,8 @@ INLINE uint32_t hash_row(const Floats *moved) {
     return hash;
 }
 
-INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipped, const int bits) {
-    const int bytes = ROW_VALUES * bits / 8, top = (1 << bits) - 1;
+INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipped, const int top) {
+    const int bits = bits_for(top), bytes = ROW_VALUES * bits / 8, mask = (1 << bits) - 1;
     Words packed[ROW_VALUES / LANES] = {0};
     const uint32_t inverted = scale.bits < INFINITE ? tie_mask(hash_row(moved) ^ (uint32_t)flipped << 31) : 0;
     const Word divisor = {scale.bits | inverted << 31};
@@ -107,11 +107,12 @@ INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipp
         packed[at % bytes / LANES] |= (Words)codes << at / bytes * bits;
     }
     row[0] = scale.bits >> 16, row[1] = scale.bits >> 24;
-    EACH_VECTOR(at) if (at < bytes) store_bytes(row + SCALE_BYTES + at, packed[at / LANES] ^ (inverted & 0xff));
+    const uint32_t tops = inverted & (0xff / mask * top + 1); /* An inverted code is taken from the top one. */
+    EACH_VECTOR(at) if (at < bytes) store_bytes(row + SCALE_BYTES + at, (packed[at / LANES] ^ inverted) + tops);
 }
 
 /* A row's codes must wait for its scale, so they are worked out some rows later. */
-INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_width, const int live_width, const int bits) {
+INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_width, const int live_width, const int top) {
     enum { LAG = 4 };
     Floats moved[LAG][ROW_VALUES / LANES];
     Word scales[LAG];
@@ -119,13 +120,13 @@ INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_wi
     for (size_t row = 0; row < rows + LAG; row++) {
         if (row >= LAG) {
             Word scale = scales[row % LAG];
-            encode_row(offer.rows, moved[row % LAG], scale, offer.flipped, bits);
+            encode_row(offer.rows, moved[row % LAG], scale, offer.flipped, top);
             found.squares += (double)scale.value * scale.value;
             found.largest_scale = found.largest_scale > scale.bits >> 16 ? found.largest_scale : scale.bits >> 16;
-            offer.rows += row_bytes(bits);
+            offer.rows += row_bytes(top);
         }
         if (row < rows) {
-            scales[row % LAG].bits = subtract_row(offer, moved[row % LAG], synced_width, live_width, bits);
+            scales[row % LAG].bits = subtract_row(offer, moved[row % LAG], synced_width, live_width, top);
             offer.synced += ROW_VALUES * synced_width, offer.live += ROW_VALUES * live_width;
         }
     }
@@ -137,8 +138,8 @@ INLINE Floats masked(Floats values, const uint32_t *mask, int at) {
 }
 
 /* There is no float32 copy of the part. The weights that this worker's offer stands for follow from
-   the offer and the old synced weights, which are both at sock. */
-INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int width, const int bits, const bool shifts) {
+   the offer and the old synced weights, which are both at hand. */
+INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int width, const int top, const bool shifts) {
     const bool aligned = (uintptr_t)step.shift % sizeof(Floats) == 0;
     Words dither;
     for (int lane = 0; lane < LANES; lane++) dither[lane] = step.dither + lane * PLACE_STRIDE;
@@ -150,7 +151,7 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
         fetch(step.total, 1, AHEAD_BYTES / 4);
         if (shifts) fetch(step.own, 1, AHEAD_BYTES / 4);
         EACH_VECTOR(at) {
-            Floats old = load(step.synced, at, width), mean = levels_of(step.total, at, bits) * scale;
+            Floats old = load(step.synced, at, width), mean = levels_of(step.total, at, top) * scale;
             if (masks) mean = masked(mean, masks->total, at);
             Floats work = load(step.momentum, at, width) * step.beta + mean;
             Words kept = settled(work) & ~(Words)((Floats)((Words)work & MAGNITUDE) <= SMALLEST_MOMENTUM);
@@ -159,42 +160,42 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
             if (width == 2) new = (new + (dither & 0xffff)) & 0xffff0000, dither += LANES * PLACE_STRIDE;
             store(step.synced, at, new, width);
             if (!shifts) continue;
-            Floats offered = levels_of(step.own, at, bits) * own_scale;
+            Floats offered = levels_of(step.own, at, top) * own_scale;
             Floats level = (Floats)((Words)(old * JUST_UNDER) & INFINITE) * epsilon;
             offered = (Floats)((Words)offered & ~(Words)((Floats)((Words)offered & MAGNITUDE) + own_scale * REACH < level));
             Floats shift = (Floats)new - (old - (masks ? masked(offered, masks->own, at) : offered));
             if (aligned) store_past_cache(step.shift + 4 * at, shift);
             else store(step.shift, at, (Words)shift, 4);
         }
-        step.synced += ROW_VALUES * width, step.momentum += ROW_VALUES * width, step.total += row_bytes(bits);
-        if (shifts) step.own += row_bytes(bits), step.shift += 4 * ROW_VALUES;
+        step.synced += ROW_VALUES * width, step.momentum += ROW_VALUES * width, step.total += row_bytes(top);
+        if (shifts) step.own += row_bytes(top), step.shift += 4 * ROW_VALUES;
     }
     finish_stores();
 }
 
 /* These calls have constant arguments, so that each combination gets a loop of its own. */
-#define FOR_BITS(bits, call, ...) ((bits) == 4 ? call(__VA_ARGS__, 4) : call(__VA_ARGS__, 2))
+#define FOR_TOP(top, call, ...) ((top) == 14 ? call(__VA_ARGS__, 14) : (top) == 15 ? call(__VA_ARGS__, 15) : call(__VA_ARGS__, 3))
 
 static TARGET void offer(Offer offer, size_t rows, Size *size) {
-    if (offer.synced_width == 2 && offer.live_width == 2) FOR_BITS(offer.bits, offer_rows, offer, rows, size, 2, 2);
-    else if (offer.synced_width == 2) FOR_BITS(offer.bits, offer_rows, offer, rows, size, 2, 4);
-    else if (offer.live_width == 2) FOR_BITS(offer.bits, offer_rows, offer, rows, size, 4, 2);
-    else FOR_BITS(offer.bits, offer_rows, offer, rows, size, 4, 4);
+    if (offer.synced_width == 2 && offer.live_width == 2) FOR_TOP(offer.top, offer_rows, offer, rows, size, 2, 2);
+    else if (offer.synced_width == 2) FOR_TOP(offer.top, offer_rows, offer, rows, size, 2, 4);
+    else if (offer.live_width == 2) FOR_TOP(offer.top, offer_rows, offer, rows, size, 4, 2);
+    else FOR_TOP(offer.top, offer_rows, offer, rows, size, 4, 4);
 }
 
-INLINE void step_at(Step step, size_t rows, const Masks *masks, const int width, const int bits) {
-    if (step.own) step_rows(step, rows, masks, width, bits, true);
-    else step_rows(step, rows, masks, width, bits, false);
+INLINE void step_at(Step step, size_t rows, const Masks *masks, const int width, const int top) {
+    if (step.own) step_rows(step, rows, masks, width, top, true);
+    else step_rows(step, rows, masks, width, top, false);
 }
 
 static TARGET void step(Step step, size_t rows) {
-    if (step.width == 2) FOR_BITS(step.bits, step_at, step, rows, NULL, 2);
-    else FOR_BITS(step.bits, step_at, step, rows, NULL, 4);
+    if (step.width == 2) FOR_TOP(step.top, step_at, step, rows, NULL, 2);
+    else FOR_TOP(step.top, step_at, step, rows, NULL, 4);
 }
 
 static TARGET void masked_step(Step step, const Masks *masks) {
-    if (step.width == 2) FOR_BITS(step.bits, step_at, step, 1, masks, 2);
-    else FOR_BITS(step.bits, step_at, step, 1, masks, 4);
+    if (step.width == 2) FOR_TOP(step.top, step_at, step, 1, masks, 2);
+    else FOR_TOP(step.top, step_at, step, 1, masks, 4);
 }
 
 static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t first_dither) {

@@ -26,10 +26,11 @@ def pack(variant: str, block: bytes, /) -> bytes | None:
 def unpack(variant: str, packed: bytes, size_bytes: int, /) -> bytes | None:
     """None if that is no packed block of this size."""
 
-def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, step: int, /) -> None:
-    """The sum of the terms, each times its weight. Rows of 4 or 2 bits are quantized again.
+def add_up(out: memoryview, terms: list[tuple[memoryview, float]], top: int, step: int, /) -> None:
+    """The sum of the terms, each times its weight. `top` is from `events.TOP_CODES`.
 
-    That rounds at random, with no bias. The same terms and `step` give the same bits everywhere.
+    Rows are quantized again. That rounds at random, with no bias. The same terms and `step` give
+    the same bits everywhere.
     """
 
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
@@ -48,7 +49,7 @@ def sync_offer(
     width: int,
     live: memoryview,
     rows: memoryview,
-    bits: int,
+    top: int,
     flipped: bool = False,
     /,
 ) -> tuple[bytes, float]:
@@ -61,7 +62,7 @@ def sync_step(
     part: memoryview,
     width: int,
     total: ReadableBuffer,
-    bits: int,
+    top: int,
     share: float,
     momentum: float,
     rate: float,

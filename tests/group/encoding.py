@@ -2,10 +2,13 @@
 
 import numpy as np
 
+TOPS = {"quantized4z": 14, "quantized4": 15, "quantized2": 3}
 
-def encoded(values, width):
+
+def encoded(values, reduction):
     """As docs/reference.md describes it."""
-    top, blocks = (1 << width) - 1, values.reshape(-1, 64)
+    top, blocks = TOPS[reduction], values.reshape(-1, 64)
+    width = top.bit_length()
     halves = ((np.abs(blocks).max(1) * np.float32(2 / top)).view(np.uint32) + 0x8000) >> 16
     scales = (halves << 16).view(np.float32)[:, None]
     with np.errstate(invalid="ignore"):

@@ -22,7 +22,7 @@ from swarmfill.group.messages import StripePlan
 from swarmfill.group.node.status import Traffic
 from swarmfill.net.frames import allocate
 from swarmfill.updates import quantized
-from tests.group.encoding import encoded
+from tests.group.encoding import TOPS, encoded
 from tests.group.rig import Group
 
 VALUES = 300_001
@@ -79,42 +79,44 @@ def test_traffic_follows_the_rates():
     assert sent["r0w0"] == 1 and sent["r0w5"] < sent["r0w1"] < sent["r0w2"]
 
 
-@pytest.mark.parametrize("width", [4, 2])
-def test_a_quantized_sum_is_within_one_level(width):
-    chance, reduction = np.random.default_rng(width), f"quantized{width}"
+@pytest.mark.parametrize("reduction", TOPS)
+def test_a_quantized_sum_is_within_one_level(reduction):
+    chance = np.random.default_rng(TOPS[reduction].bit_length())
     values = chance.standard_normal((3, 50, 64), np.float32) * np.logspace(-20, 20, 50)[:, None]
     values[:, 7] = 0
     terms = [
-        (memoryview(encoded(np.float32(v), width)), w)
+        (memoryview(encoded(np.float32(v), reduction)), w)
         for v, w in zip(values, (1, 0.25, 3), strict=False)
     ]
-    _native.add_up(total := memoryview(bytearray(len(terms[0][0]))), terms, width, 0)
+    _native.add_up(total := memoryview(bytearray(len(terms[0][0]))), terms, TOPS[reduction], 0)
     exact = sum(weight * quantized.decode(rows, reduction) for rows, weight in terms).reshape(
         -1, 64
     )
     error = np.abs(quantized.decode(total, reduction).reshape(-1, 64) - exact).max(1)
-    assert (error <= np.abs(exact).max(1) * (2 / ((1 << width) - 1) + 2**-7)).all()
+    assert (error <= np.abs(exact).max(1) * (2 / TOPS[reduction] + 2**-7)).all()
 
 
-@pytest.mark.parametrize("width", [4, 2])
-def test_the_same_terms_summed_at_many_steps_have_the_right_mean_in_every_value(width):
-    values, reduction = np.random.default_rng(0).standard_normal((2, 4, 64)), f"quantized{width}"
+@pytest.mark.parametrize("reduction", TOPS)
+def test_the_same_terms_summed_at_many_steps_have_the_right_mean_in_every_value(reduction):
+    values = np.random.default_rng(0).standard_normal((2, 4, 64))
     values[:, 0] = [[1], [-0.3]]  # Only the scale can carry the small term of this row.
-    terms = [(encoded(np.float32(v), width), w) for v, w in zip(values, (1, 0.005), strict=True)]
+    terms = [
+        (encoded(np.float32(v), reduction), w) for v, w in zip(values, (1, 0.005), strict=True)
+    ]
     exact = sum(weight * quantized.decode(rows, reduction) for rows, weight in terms)
     total, mean = memoryview(bytearray(len(terms[0][0]))), np.zeros(len(exact))
     for step in range(20_000):
-        _native.add_up(total, terms, width, step)
+        _native.add_up(total, terms, TOPS[reduction], step)
         mean += quantized.decode(total, reduction) / 20_000
     error, reach = np.abs(mean - exact).reshape(4, 64), np.abs(exact).reshape(4, 64).max(1)
-    assert (error.max(1) < 0.015 * reach * 2 / ((1 << width) - 1)).all()
+    assert (error.max(1) < 0.015 * reach * 2 / TOPS[reduction]).all()
     assert error[0].max() < 1e-4
 
 
 @pytest.mark.parametrize("terms", [[], [(bytes(8), 1.0)], [(bytes(4), 1.0), None]])
 def test_terms_that_do_not_fit_are_refused(terms):
     with pytest.raises((ValueError, TypeError)):
-        _native.add_up(bytearray(4), terms, 32, 0)
+        _native.add_up(bytearray(4), terms, 0, 0)
 
 
 @pytest.mark.parametrize("odd", [-7.0, math.inf, math.nan])

@@ -7,6 +7,7 @@ import torch
 import swarmfill
 from swarmfill.outer.passes import Passes
 from swarmfill.torch.schemes import quantizer
+from swarmfill.updates import quantized
 from tests.outer.recorded import DATA, ENDS_AT, KINDS, SAVED_AT, Program
 from tests.torch import programs
 from tests.torch.conftest import configs, one_thread  # noqa: F401
@@ -24,7 +25,11 @@ def assert_holds(replica, model, path):
 
 @pytest.fixture
 def ties_go_up(monkeypatch):
-    """Offers are rounded as at 3bb0b7c. How a worker rounds its own is no part of the format."""
+    """Offers are rounded as at 3bb0b7c. How a worker rounds its own is no part of the format.
+
+    Nor are the levels of its rows, of which none was zero then.
+    """
+    monkeypatch.setitem(quantized.FOR_BITS, 4, "quantized4")
     offer = Passes.offer
 
     def as_then(self, part, live, rows, width, _flipped):

@@ -106,11 +106,16 @@ def test_a_value_that_cannot_have_moved_takes_no_error_back(variant, precision, 
     case.part[0] = old = torch.randn(case.count, generator=dice).bfloat16().float()
     case.live = (old + torch.randn(case.count, generator=dice) / 2000).bfloat16()
     base, epsilons = case.live.float(), torch.arange(len(case.rows)).remainder(3).sign() / 128
-    rule.keep_unmoved(old, base, case.rule.offer(old, base), epsilons)
+    rows, offered = case.rule.offer(old, base), base.clone()
+    rule.keep_unmoved(old, base, rows, epsilons)
     case.offer()
     own = Own(case.rows, [], np.empty(case.count, np.float32), epsilons.numpy())
     case.step(case.rows, 1.0, 0, own=own)
-    assert (kept := base == old).any() and torch.equal(case.live[kept], old[kept])
+    if bits == 4:  # With a level for zero, such a value has no error to begin with.
+        assert (still := case.live == old).any() and torch.equal(base[still], old[still])
+        assert torch.equal(base, offered)
+    else:
+        assert (kept := base == old).any() and torch.equal(case.live[kept], old[kept])
     assert_same(torch.from_numpy(own.shift), rule.shift(case.part[0], base))
 
 
@@ -132,7 +137,7 @@ def test_rows_of_any_values_are_the_tensor_codes(variant, precision, bits):
 def test_the_largest_offer_is_the_tensor_codes(variant, bits):
     part, rows, screenings = torch.zeros(2, 64), np.zeros((1, row_bytes(bits)), np.uint8), set()
     for scale in np.linspace(0.98e18, 1.02e18, 50):
-        live = torch.full((64,), scale * (2**bits - 1) / 2)
+        live = torch.full((64,), scale * {2: 3, 4: 14}[bits] / 2)
         _, norm = Passes(variant).offer(part.numpy(), live.numpy(), rows, bits)
         assert math.isfinite(norm) == (rule.Rule(bits, 1, 0).offer(part[0], live) is not None)
         screenings.add(math.isfinite(norm))
@@ -193,8 +198,8 @@ def test_a_flipped_bit_anywhere_shows_in_the_hash_of_its_block(variant, threads)
 def test_buffers_that_do_not_fit_are_refused_before_anything_is_written(variant):
     part, rows = np.ones((2, 100), np.float32), np.ones((2, 34), np.uint8)
     live, none = np.ones(100, np.float32), array.array("q")
-    offer = [variant, 1, part, 4, live, rows, 4]
-    step = [variant, 1, part, 4, rows, 4, 1.0, 0.5, 1.0, 0, none, rows, none, live]
+    offer = [variant, 1, part, 4, live, rows, 14]
+    step = [variant, 1, part, 4, rows, 14, 1.0, 0.5, 1.0, 0, none, rows, none, live]
     ranges = [array.array("q", each) for each in ([1], [-1, 2], [3, 3], [5, 9, 8, 12])]
     short = part.reshape(-1)[1:]
     for function, arguments, changes in [

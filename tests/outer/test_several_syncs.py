@@ -37,7 +37,7 @@ def step(offers, due=None, number=0):
         terms |= {name: (packed, weight)} if weight else {}
     total = np.zeros(len(own) * 3 * 34, np.uint8)
     if terms:
-        _native.add_up(total, list(terms.values()), 4, number)
+        _native.add_up(total, list(terms.values()), quantized.top_code(4), number)
     others = tuple(name for name in offers if name not in terms)
     return swarmfill.Update(
         *(1, tuple(terms), sum(weight for _, weight in terms.values()), total.tobytes()),
@@ -91,7 +91,7 @@ def test_with_any_weights_it_differs_by_far_less_than_the_sums_rounding(seed):
     offers = [(offer(draw.normal(size=LENGTHS[0]), weight)[0], weight) for weight in weights]
     packed, largest = Packer().pack(offers)
     for sent, (rows, weight) in zip(packed, offers, strict=True):
-        together, apart = (quantized.decode(each.tobytes(), "quantized4") for each in (sent, rows))
+        together, apart = (quantized.decode(each.tobytes(), "quantized4z") for each in (sent, rows))
         assert np.allclose(largest * together, weight * apart, rtol=0.004, atol=0)
 
 

@@ -13,7 +13,7 @@ from swarmfill.group.events import STRIPED_BYTES, Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.updates import gradients, quantized
 from swarmfill.updates.results import Means, Update
-from tests.group.encoding import encoded
+from tests.group.encoding import TOPS, encoded
 
 WEIGHTS = {"a": 1.0, "b": 2.0, "c": 4.0}
 
@@ -58,17 +58,19 @@ def test_a_large_mean_is_exact_and_an_update_that_is_kept_never_changes(tmp_path
         assert np.array_equal(update.mean, sum(terms) / np.float32(update.weight))
 
 
-@pytest.mark.parametrize(("width", "rows"), [(4, 3), (2, 20_000)])
-def test_quantized_gradients_are_summed_on_the_way(tmp_path, width, rows):
-    reduction, chance = f"quantized{width}", np.random.default_rng(width)
-    given = {name: encoded(chance.standard_normal(64 * rows, np.float32), width) for name in "abc"}
+@pytest.mark.parametrize(
+    ("reduction", "rows"), [("quantized4z", 3), ("quantized4", 3), ("quantized2", 20_000)]
+)
+def test_quantized_gradients_are_summed_on_the_way(tmp_path, reduction, rows):
+    chance = np.random.default_rng(TOPS[reduction].bit_length())
+    given = {n: encoded(chance.standard_normal(64 * rows, np.float32), reduction) for n in "abc"}
     seen = run(tmp_path, reduction, lambda name, step: None if step % 4 == 3 else given[name])
     payloads = {update.step: bytes(update.payload) for update in seen["a"]}
     for update in seen["c"][-4:]:
         assert payloads.get(update.step, update.payload) == update.payload
         terms = [WEIGHTS[n] * quantized.decode(given[n], reduction) for n in update.contributors]
         exact = sum(terms, np.zeros(64 * rows)) / (update.weight or 1)
-        errors, level = update.mean - exact, 2 * np.abs(exact).max() / ((1 << width) - 1)
+        errors, level = update.mean - exact, 2 * np.abs(exact).max() / TOPS[reduction]
         assert np.abs(errors).max() <= 1.06 * level and np.abs(errors).mean() <= 0.36 * level
         assert abs(errors.mean()) <= 2 * level / len(errors) ** 0.5
     assert len({*payloads.values()} - {b""}) > 3, "each step rounds the same sum in its own way"

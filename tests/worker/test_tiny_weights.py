@@ -48,6 +48,6 @@ def test_the_mean_of_quantized_rows_with_a_tiny_weight(tmp_path):
     config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
     with swarmfill.found({}, updates.append, config, reduction="quantized4") as a:
         for value in 1e-20, 1e-5:
-            a.commit(encoded(np.full(64, value, np.float32), 4), 1e-25)
+            a.commit(encoded(np.full(64, value, np.float32), "quantized4"), 1e-25)
     assert updates[0].mean * 1e20 == pytest.approx(1, rel=0.02)
     assert quantized.decode(updates[1].payload, "quantized4") * 1e30 == pytest.approx(1, rel=0.02)

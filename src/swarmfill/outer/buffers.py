@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.outer.screening import Claim
+from swarmfill.updates.quantized import top_code
 
 log = logging.getLogger(__name__)
 
@@ -93,17 +94,18 @@ def by_name(notes: Mapping[str, Any]) -> dict[str, Values]:
 
 def write_rows(rows: NDArray[np.uint8], moves: Values, bits: int) -> None:
     """Fills each quantized row with one value, as its highest or lowest level."""
-    scales = (np.abs(moves) * np.float32(2 / ((1 << bits) - 1))).view(np.uint32) + 0x8000
+    top, mask = top_code(bits), (1 << bits) - 1
+    scales = (np.abs(moves) * np.float32(2 / top)).view(np.uint32) + 0x8000
     rows[:, 0], rows[:, 1] = scales >> 16 & 0xFF, scales >> 24
-    rows[:, 2:] = np.where(moves > 0, 0xFF, 0)[:, None]
+    rows[:, 2:] = np.where(moves > 0, 0xFF // mask * top, 0)[:, None]
 
 
 def mean_in_rows(rows: NDArray[np.uint8], bits: int, weight: float) -> NDArray[np.float64]:
     """The first value of each quantized row of a sum, divided by the sum's weight."""
     scales = (rows[:, 0].astype(np.uint32) | rows[:, 1].astype(np.uint32) << 8) << 16
     scales[scales & 0x7F800000 == 0] = 0
-    top = (1 << bits) - 1
-    mean: NDArray[np.float64] = ((rows[:, 2] & top) - top / 2) * scales.view(np.float32) / weight
+    levels = (rows[:, 2] & (1 << bits) - 1) - top_code(bits) / 2
+    mean: NDArray[np.float64] = levels * scales.view(np.float32) / weight
     return mean
 
 

@@ -6,14 +6,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.group.allreduce import peaks
-from swarmfill.group.events import VALUE_BITS, Reduction
+from swarmfill.group.events import TOP_CODES, Reduction
+
+FOR_BITS: dict[int, Reduction] = {4: "quantized4z", 2: "quantized2"}
+"""What the adapters send. At 2 bits a level for zero would leave only two others, and cost 7% of
+the loss: journal/bugs/two-bits-move-masked-weights.md."""
+
+
+def top_code(bits: int) -> int:
+    return TOP_CODES[FOR_BITS[bits]]
 
 
 def decode(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.float32]:
     """Each product is exact, so every machine gets the same bits."""
-    rows, bits = peaks.rows(payload, reduction), VALUE_BITS[reduction]
-    top = (1 << bits) - 1
-    codes = np.hstack([rows[:, peaks.SCALE_BYTES :] >> shift & top for shift in range(0, 8, bits)])
+    rows, top = peaks.rows(payload, reduction), TOP_CODES[reduction]
+    bits = top.bit_length()
+    mask = (1 << bits) - 1
+    codes = np.hstack([rows[:, peaks.SCALE_BYTES :] >> shift & mask for shift in range(0, 8, bits)])
     values: NDArray[np.float32] = (codes - np.float32(top / 2)) * peaks.scales(rows)
     return values.reshape(-1)
 

@@ -355,9 +355,8 @@ def found(
     `length` is the size of a gradient in bytes. Without it, the first gradient sets that.
     """
     if reduction not in tuple(events.UNIT_BYTES):
-        raise ConfigError(
-            f"The reduction is 'mean', 'gather', 'quantized4' or 'quantized2', not {reduction!r}."
-        )
+        known = ", ".join(map(repr, events.UNIT_BYTES))
+        raise ConfigError(f"The reduction is one of {known}, not {reduction!r}.")
     whole = isinstance(size, numbers.Integral) and isinstance(step, numbers.Integral)
     if not (whole and 1 <= size <= MAX_MEMBERS and 0 <= step < 1 << 63):
         raise ConfigError(

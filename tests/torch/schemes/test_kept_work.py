@@ -118,10 +118,10 @@ def test_work_counts_for_no_more_because_another_worker_has_missed_the_sync():
 
     synced = Synced([64], torch.float32, Rule(4, 1.0, 0.0))
     synced.outer = {"outer_momentum": 0.0}
-    total = synced.rule.offer(torch.zeros(64), torch.full([64], 15.0)).numpy().tobytes()
+    total = synced.rule.offer(torch.zeros(64), torch.full([64], 14.0)).numpy().tobytes()
     notes = {0: header(weight=1.0), 1: header(owed=2.0)}
     synced.apply(Update(1, ("a",), 1.0, total, (), (0,), 2, ("b",), (1,), notes=notes))
-    assert synced.weights(0).tolist() == pytest.approx([5] * 64)
+    assert synced.weights(0).tolist() == pytest.approx([14 / 3] * 64)
 
 
 def test_kept_work_outlasts_a_round_that_begins_twice(configs, monkeypatch):

@@ -1,5 +1,7 @@
 """The outer settings of both DiLoCos, and what a few bits a value must leave alone."""
 
+import threading
+
 import pytest
 import torch
 from torch import nn
@@ -9,7 +11,7 @@ from swarmfill.outer.momentum import for_group
 from swarmfill.torch import DiLoCo, Quantized, Replica, StreamingDiLoCo, optim
 from tests.torch import programs
 from tests.torch.runs import DATA, Run
-from tests.torch.support import send
+from tests.torch.support import send, together
 
 
 def test_the_default_momentum_grows_with_the_group():
@@ -74,10 +76,36 @@ def test_a_run_of_028297a_goes_on_with_its_momentum():
         assert rounds.training._outer.param_groups[0]["momentum"] == 0.9
 
 
-def quantizing(model, optimizer, streams, parts):
+def quantizing(model, optimizer, streams, parts, bits=2):
+    """At 2 bits no level is zero, so only the notes can keep a row for padding still."""
     if streams:
-        return StreamingDiLoCo(model, optimizer, inner_steps=4, parts=parts)
-    return Replica(model, optimizer, compression=Quantized(4))
+        return StreamingDiLoCo(model, optimizer, inner_steps=4, parts=parts, bits=bits)
+    return Replica(model, optimizer, compression=Quantized(bits))
+
+
+@pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_masked_weights_stay_as_they_are_in_a_group(configs, streams, dtype):
+    chance = torch.Generator().manual_seed(0)
+    mask, start = torch.rand(1000, generator=chance) < 0.5, torch.arange(1000.0) % 2 / 64
+
+    def train(index, worker):
+        both = 0
+        while both < 8 and not ended.is_set():
+            models[index][0].grad = (torch.randn(1000) * mask).to(dtype)
+            both += len(worker.commit().contributors) == 2
+        ended.set()
+
+    models, ended = (
+        [nn.ParameterList([start.to(dtype, copy=True)]) for _ in "ab"],
+        threading.Event(),
+    )
+    replicas = [quantizing(m, torch.optim.SGD(m.parameters(), 0.01), streams, 1, 4) for m in models]
+    assert len(together(configs, replicas, train)) == 2
+    for model, replica in zip(models, replicas, strict=True):
+        for weights in (model[0].float(), (replica.synced()["0"] if streams else model[0]).float()):
+            assert torch.equal(weights[~mask], start[~mask])
+            assert (weights[mask] != start[mask]).float().mean() > 0.9
 
 
 @pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])

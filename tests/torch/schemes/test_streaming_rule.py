@@ -12,6 +12,7 @@ import torch
 
 from swarmfill.torch.schemes.quantizer import Quantizer
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
+from swarmfill.updates import quantized
 from tests.torch.support import sum_of_rows
 
 
@@ -19,7 +20,7 @@ def noise(count, seed=0):
     return torch.randn(count, generator=torch.Generator().manual_seed(seed))
 
 
-@pytest.mark.parametrize(("bits", "error"), [(2, 0.52), (4, 0.11)])
+@pytest.mark.parametrize(("bits", "error"), [(2, 0.52), (4, 0.11 * 15 / 14)])
 @pytest.mark.parametrize("count", [6400, 6401, 6463])
 def test_a_gaussian_comes_back_within_its_widths_error(bits, error, count):
     quantizer, values = Quantizer(bits), noise(count)
@@ -35,7 +36,7 @@ def test_no_error_is_over_half_a_level_however_heavy_the_tail(bits, power):
     values = values.sign() * (values.abs() / 2) ** power
     errors = quantizer.decode(quantizer.encode(values)) - values
     reach = values.view(-1, 64).abs().amax(1)
-    assert (errors.view(-1, 64).abs().amax(1) <= 1.07 * reach / (2**bits - 1)).all()
+    assert (errors.view(-1, 64).abs().amax(1) <= 1.07 * reach / {2: 3, 4: 14}[bits]).all()
 
 
 @pytest.mark.parametrize("bits", [2, 4])
@@ -44,7 +45,7 @@ def test_zeros_stay_zeros(bits):
     assert not quantizer.decode(quantizer.encode(torch.zeros(100))).any()
 
 
-@pytest.mark.parametrize(("bits", "error"), [(2, 0.6), (4, 0.12)])
+@pytest.mark.parametrize(("bits", "error"), [(2, 0.6), (4, 0.12 * 15 / 14)])
 def test_the_groups_sum_of_rows_decodes_to_the_weighted_mean(bits, error):
     quantizer, weights = Quantizer(bits), [5, 3, 2]
     offers = [quantizer.encode(noise(640, seed)) for seed in range(3)]
@@ -86,14 +87,14 @@ def test_what_an_offer_rounds_away_is_sent_later(bits, monkeypatch):
 
 def test_steps_taken_during_a_sync_are_kept_and_offers_count_by_weight():
     rule, synced, momentum = Rule(4, 1.0, 0.0), torch.zeros(64), torch.zeros(64)
-    live = torch.full((64,), 7.5)
+    live = torch.full((64,), 7.0)
     base = live.clone()
-    offers = [rule.offer(synced, base), rule.offer(synced, torch.full((64,), -7.5))]
+    offers = [rule.offer(synced, base), rule.offer(synced, torch.full((64,), -7.0))]
     live += 100
     rule.apply(synced, momentum, sum_of_rows(offers, [3.0, 1.0]), 4.0, 0)
     live += shift(synced, base)
-    assert synced.tolist() == [3.75] * 64
-    assert live.tolist() == [103.75] * 64
+    assert synced.tolist() == [3.5] * 64
+    assert live.tolist() == [103.5] * 64
 
 
 @pytest.mark.parametrize("bits", [2, 4])
@@ -178,7 +179,9 @@ def test_zeros_beside_other_values_are_rounded_up_as_often_as_down(bits):
 
 
 @pytest.mark.parametrize("precision", [torch.float32, torch.bfloat16])
-def test_weights_that_a_mask_holds_still_do_not_drift(precision):
+def test_weights_that_a_mask_holds_still_do_not_drift(precision, monkeypatch):
+    """Four bits have no level for zero here. The noise of two would hide a drift."""
+    monkeypatch.setitem(quantized.FOR_BITS, 4, "quantized4")
     rule, count = Rule(4, 1.0, 0.0), 64 * 200
     trained, start = noise(count) > 0, noise(count, 1).mul(5).bfloat16().float()
     synced, momentum = start.clone(), torch.zeros(count)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmfill.group.events import UNIT_BYTES, VALUE_BITS, Reduction
+from swarmfill.group.events import TOP_CODES, UNIT_BYTES, Reduction
 
 SCALE_BYTES = 2
 
@@ -16,7 +16,7 @@ def peak(payload: bytes | memoryview, reduction: Reduction) -> float:
         values = np.frombuffer(payload, np.float32)
         # A NaN carries through `min` and `max`, which need no temporary array.
         return float(np.maximum(-values.min(initial=0), values.max(initial=0)))
-    top = (1 << VALUE_BITS[reduction]) - 1
+    top = TOP_CODES[reduction]
     return float(np.abs(scales(rows(payload, reduction))).max(initial=0)) * top / 2
 
 

@@ -15,7 +15,7 @@ from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.stripes import Circuit, Ship
 from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
-from swarmfill.group.events import VALUE_BITS, Contribute
+from swarmfill.group.events import TOP_CODES, Contribute
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
@@ -218,13 +218,13 @@ class SumJob:
 
     def _add_up(self, stripe: int, out: memoryview) -> list[tuple[memoryview, float]]:
         """Returns the terms, with their weights."""
-        own, bits = self.exchange.contribution, VALUE_BITS[self.exchange.reduction]
+        own, top = self.exchange.contribution, TOP_CODES[self.exchange.reduction]
         start, stop, _, feeders, _ = self.exchange.duties[stripe]
         terms = [(memoryview(own.payload)[start:stop], own.weight)] if own else []
         for name in feeders:
             place = self.places[stripe, name]
             terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
-        _native.add_up(out, terms, bits, self.exchange.step)
+        _native.add_up(out, terms, top, self.exchange.step)
         return terms
 
     def hash(self, total: memoryview) -> None:

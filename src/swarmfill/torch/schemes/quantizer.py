@@ -12,22 +12,25 @@ import numpy as np
 import torch
 
 from swarmfill.errors import ConfigError, ProtocolError
-from swarmfill.group.events import Reduction
 from swarmfill.outer.passes import BLOCK_VALUES, SCALE_BYTES, row_bytes
+from swarmfill.updates import quantized
 
 _CPU_PIECE_BLOCKS, _GPU_PIECE_BLOCKS = 1 << 13, 1 << 18
 _TIE_FACTOR = 0x61C88647
 
 
 class Quantizer:
-    """The levels are one scale apart, symmetric about zero, and reach a block's largest value."""
+    """The levels are one scale apart, symmetric about zero, and reach a block's largest value.
+
+    At 4 bits there are fifteen, so a value that is zero stays zero. At 2 bits there are four.
+    """
 
     def __init__(self, bits: int) -> None:
         if bits not in (2, 4):
             raise ConfigError(f"A value is quantized to 2 or 4 bits, not {bits}")
         self.bits = int(bits)
-        self.reduction: Reduction = "quantized4" if bits == 4 else "quantized2"
-        self._top = (1 << self.bits) - 1
+        self.reduction = quantized.FOR_BITS[self.bits]
+        self._top, self._mask = quantized.top_code(self.bits), (1 << self.bits) - 1
         self._shifts = range(0, 8, self.bits)
         self.row_bytes = row_bytes(self.bits)
 
@@ -45,13 +48,14 @@ class Quantizer:
         packed, *others = codes.chunk(len(self._shifts), 1)
         for lane, shift in zip(others, self._shifts[1:], strict=True):
             packed = packed.add(lane, alpha=1 << shift)
-        rows[:, SCALE_BYTES:] = packed ^ inverted.to(torch.uint8).mul_(0xFF)
+        tops = 0xFF // self._mask * self._top
+        rows[:, SCALE_BYTES:] = torch.where(inverted, tops - packed, packed)
         return rows
 
     def decode(self, rows: torch.Tensor, share: float = 1.0) -> torch.Tensor:
         """Flat float32 values times `share`, in whole blocks."""
         packed = rows[:, SCALE_BYTES:].contiguous()
-        codes = torch.cat([(packed >> shift) & self._top for shift in self._shifts], 1)
+        codes = torch.cat([(packed >> shift) & self._mask for shift in self._shifts], 1)
         return codes.float().sub_(self._top / 2).mul_(scales(rows).float().mul_(share)).view(-1)
 
     def rows_of(self, payload: bytes | memoryview, count: int) -> torch.Tensor:
@@ -66,8 +70,8 @@ class Quantizer:
 def _ties_go_down(blocks: torch.Tensor) -> torch.Tensor:
     """A column that says which way each block rounds a value midway between two levels.
 
-    Zero is such a value, so a fixed direction would make untrained weights drift. The direction is
-    one bit of a hash of the block, as in native/core/sync.h.
+    At 2 bits zero is such a value, so a fixed direction would make untrained weights drift. The
+    direction is one bit of a hash of the block, as in native/core/sync.h.
     """
     odd = torch.arange(1, 2 * BLOCK_VALUES, 2, dtype=torch.int32, device=blocks.device)
     terms = blocks.view(torch.int32) * odd.mul_(_TIE_FACTOR)

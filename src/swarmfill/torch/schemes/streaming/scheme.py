@@ -52,6 +52,7 @@ from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.names import accept_plain_names
+from swarmfill.updates.quantized import top_code
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
 
@@ -255,8 +256,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         synced.shift += inner_step - self._schedule.step_after(synced.syncs)
         synced.trained_to, synced.idle_steps, synced.stopped_at = inner_step, 0, 0
         self._take_shift()
-        levels = (1 << int(settings["bits"])) - 1, (1 << self._synced.bits) - 1
-        self._synced.memory = self._synced.memory.scaled(levels[0] / levels[1])
+        synced.memory = synced.memory.scaled(
+            top_code(int(settings["bits"])) / top_code(synced.bits)
+        )
         self._recut.fill()
         # An earlier release's sampler has not recorded them.
         self._tell_parts(before.parts, self._recut.stored_sizes)

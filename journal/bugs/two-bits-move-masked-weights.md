@@ -1,0 +1,15 @@
+# At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise
+
+Subject: Training. Rank 4. Open.
+
+**Found by** a reading of the project's own record, by a model.
+
+**How it shows.** With `bits=2`, under streaming or `Quantized`, a weight with no gradient moves a little, in no direction. The default of 4 bits [keeps it exact](masked-weights-get-noise.md).
+
+**Cause.** None of the four levels is zero.
+
+**Tried.** A level for zero leaves only two others. It kept masked values at exactly 0, and raised the held-out loss from 1.979 and 1.993 to 2.109 and 2.121. That entry has the method.
+
+**Left to try.** The sign of a row's scale is unused, and could say that this row has a level for zero. Only rows with a zero would then pay. But a bfloat16 model leaves some value unmoved in most rows, so it might lose nearly as much.
+
+**Test.** `tests/known/test_training.py::test_at_two_bits_a_weight_that_a_mask_holds_still_does_not_move`
