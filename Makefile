@@ -55,6 +55,8 @@ bench: .venv/.torch
 
 # It downloads a pretrained model, and needs 32 GB of memory.
 bench-torch: .venv/.torch
+	$(BIN)/python benchmarks/group/sync.py
+	$(BIN)/python benchmarks/group/sync.py --precision float32 --values 28000000 --most-ms 160
 	$(BIN)/python benchmarks/adapter/torch_start.py
 	$(BIN)/python benchmarks/adapter/torch_alone.py
 	$(BIN)/python benchmarks/adapter/torch_ddp.py
