@@ -1,0 +1,223 @@
+"""What each fault costs the sound workers of a streaming run, in the simulator.
+
+    python -m benchmarks.group.fault_table                       # 28 workers, syncs of 36 MB
+    python -m benchmarks.group.fault_table --size 8 --sync-mb 0.3 --overlap 8
+    python -m benchmarks.group.fault_table --size 160 calm slow slow+death
+
+Four regions are 80 ms apart, links have 10 Gbit/s, and a sync is due every 0.4 s. Each fault begins
+in a warm run, and stays. An offer that does not count is not lost: it goes with its part's next.
+"""
+
+import argparse
+import dataclasses
+import gc
+import itertools
+import logging
+import statistics
+from collections.abc import Callable
+
+from benchmarks.group.streamed.run import streaming
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.world import World
+
+WARM_S, MINUTE_S = 20.0, 60.0
+COLUMNS = (
+    *("fault", "trained in the worst minute", "longest pause, s", "sound offers counted"),
+    *("others' offers", "lag: median; highest", "syncs' worth between regions"),
+    *("ms a sync: leader; median", "named"),
+)
+
+
+def region(world: World, letter: str) -> list[str]:
+    return [name for name, worker in world.workers.items() if worker.host.region == letter]
+
+
+def leader(world: World) -> str:
+    return world.checker.latest.proposer
+
+
+def far_regions(world: World) -> list[list[str]]:
+    home = world.workers[leader(world)].host.region
+    letters = sorted({worker.host.region for worker in world.workers.values()} - {home})
+    return [region(world, letter) for letter in letters] or [region(world, home)[1:]]
+
+
+def victim(world: World) -> str:
+    return far_regions(world)[0][-1]
+
+
+def throttle(world: World, rates: dict[str, float]) -> list[str]:
+    for name, gbps in rates.items():
+        sidecar = world.workers[name].sidecar
+        world.network.hosts[name] = sidecar.host = dataclasses.replace(sidecar.host, gbps=gbps)
+    return [*rates]
+
+
+def needed_gbps(world: World) -> float:
+    return world.sync_bytes / 0.4 / 119.5e6
+
+
+def unreachable(world: World) -> list[str]:
+    """One worker cannot reach one region."""
+    world.cut([name := victim(world)], far_regions(world)[-1])
+    return [name]
+
+
+def unreachable_leader(world: World) -> list[str]:
+    """One worker cannot reach the leader's region."""
+    world.cut([name := victim(world)], region(world, world.workers[leader(world)].host.region))
+    return [name]
+
+
+def black_hole(world: World) -> list[str]:
+    """Large packets from one region vanish."""
+    names = far_regions(world)[0]
+    world.network.blocked |= {*itertools.product(names, world.workers.keys() - {*names})}
+    return names
+
+
+def stop_and_go(world: World) -> list[str]:
+    """One machine is frozen for 0.9 s of every second."""
+    name = victim(world)
+
+    def freeze() -> None:
+        world.pause(name, 0.9)
+        world.timeline.later(1.0, freeze)
+
+    freeze()
+    return [name]
+
+
+def thin_uplink(world: World) -> list[str]:
+    """One worker can send only a third of what it offers."""
+    world.network.up_gbps[name := victim(world)] = needed_gbps(world) / 3
+    return [name]
+
+
+def slow(world: World) -> list[str]:
+    """Three links in sixteen slow down: a fifth of them to 1 Gbit/s, and the rest to 3.2."""
+    names = [*world.workers][4::5][: max(3 * len(world.workers) // 16, 1)]
+    return throttle(world, {name: 3.2 if at % 5 else 1.0 for at, name in enumerate(names)})
+
+
+def slow_and_death(world: World) -> list[str]:
+    names = slow(world)
+    dead = next(name for name in reversed(far_regions(world)[0]) if name not in names)
+    world.timeline.later(20.0, world.kill, dead, True)
+    return [*names, dead]
+
+
+def death(world: World, name: str = "") -> list[str]:
+    world.kill(name := name or victim(world), silent=True)
+    return [name]
+
+
+def cut(world: World) -> list[str]:
+    """Two regions cannot talk, and both reach the others."""
+    world.cut(*far_regions(world)[:2])
+    return []
+
+
+def cut_at_leader(world: World) -> list[str]:
+    world.cut(far_regions(world)[0], region(world, world.workers[leader(world)].host.region))
+    return []
+
+
+def lost_region(world: World) -> list[str]:
+    world.cut(names := far_regions(world)[0], world.workers.keys() - {*names})
+    return names
+
+
+def loss(world: World) -> list[str]:
+    """Far links lose 2% of their packets."""
+    world.network.far_loss = 0.02
+    return []
+
+
+FAULTS: dict[str, Callable[[World], list[str]]] = {
+    "calm": lambda world: [],
+    "unreachable": unreachable,
+    "unreachable-leader": unreachable_leader,
+    "black-hole": black_hole,
+    "stop-and-go": stop_and_go,
+    "thin-uplink": thin_uplink,
+    "slow": slow,
+    "slow+death": slow_and_death,
+    "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
+    "death": death,
+    "leader-death": lambda world: death(world, leader(world)),
+    "cut": cut,
+    "cut-at-leader": cut_at_leader,
+    "lost-region": lost_region,
+    "loss": loss,
+}
+"""Each returns the workers that it has hit. The rest are sound."""
+
+
+def trained(waits: list[tuple[float, float]], start: float, stop: float) -> float:
+    waited_s = sum(max(min(end, stop) - max(began, start), 0) for began, end in waits)
+    return 1 - waited_s / (stop - start)
+
+
+def counted(syncs: list[frozenset[str]], names: set[str]) -> str:
+    if not (syncs and names):
+        return ""
+    return f"{statistics.fmean(len(each & names) for each in syncs) / len(names):.1%}"
+
+
+def measure(world: World, fault: str, seconds: float) -> list[str]:
+    """The cells of one row."""
+    world.timeline.run(WARM_S)
+    began, hit = world.timeline.now, {*FAULTS[fault](world)}
+    workers, world.network.far_bytes = dict(world.workers), 0.0
+    for worker in workers.values():
+        worker.sidecar.deciding_s = 0.0
+    gc.collect()
+    gc.disable()  # A collection of every worker's memory would be charged to one of them.
+    world.timeline.run(seconds)
+    gc.enable()
+
+    sound = [worker for name, worker in workers.items() if name not in hit]
+    waits, width = [worker.all_waits() for worker in sound], min(seconds, MINUTE_S)
+    starts = [began + second for second in range(0, int(seconds - width) + 1, 5)]
+    shares = [statistics.fmean(trained(w, at, at + width) for w in waits) for at in starts]
+    pauses = [end - start for each in waits for start, end in each if end > began]
+    lags = [lag for worker in sound for at, lag in worker.lags if at > began] or [0]
+    syncs = [names for at, names in world.ledger.contributors if at > began]
+    count, view = max(len(syncs), 1), world.checker.latest
+    spent_ms = [1e3 * worker.sidecar.deciding_s / count for worker in workers.values()]
+    named = {*view.slow_links} | (workers.keys() - view.members.keys())
+    return [
+        *(fault, f"{min(shares):.1%}", f"{max(pauses, default=0):.1f}"),
+        *(counted(syncs, workers.keys() - hit), counted(syncs, hit)),
+        f"{statistics.median_low(lags)}; {max(lags)}",
+        f"{world.network.far_bytes / world.sync_bytes / count:.1f}",
+        f"{max(spent_ms):.1f}; {statistics.median(spent_ms):.1f}",
+        f"{len(named & hit)} of {len(hit)}" + f", and {len(named - hit)} sound" * bool(named - hit),
+    ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("faults", nargs="*", metavar="FAULT", help=", ".join(FAULTS))
+    parser.add_argument("--size", type=int, default=28)
+    parser.add_argument("--regions", type=int, default=4, choices=range(1, 27), metavar="COUNT")
+    parser.add_argument("--sync-mb", type=float, default=36.0)
+    parser.add_argument("--overlap", type=int, default=33, help="in steps")
+    parser.add_argument("--seconds", type=float, default=MINUTE_S)
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    if unknown := {*options.faults} - FAULTS.keys():
+        parser.error(f"no such fault: {', '.join(sorted(unknown))}")
+    logging.disable(logging.WARNING)
+    hosts = [Host(f"w{n}", chr(97 + n % options.regions), gbps=10) for n in range(options.size)]
+    print(f"| {' | '.join(COLUMNS)} |\n" + "| --- " * len(COLUMNS) + "|")
+    for fault in options.faults or FAULTS:
+        with streaming(hosts, int(options.sync_mb * 1e6), options.overlap, options.seed) as world:
+            print(f"| {' | '.join(measure(world, fault, options.seconds))} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""A streaming run in the simulator, for `fault_table.py`."""
