@@ -35,6 +35,8 @@ class Peer:
 
     def __init__(self, address: str, now: float) -> None:
         self.address = address
+        self.bridge: Peer | None = None
+        """Whom its messages go through. Such a peer is not in the table."""
         self.rtt_s = self.least_rtt_s = 0.0
         self.watched_since: float | None = None
         self.used_at = self.dialled_at = now

@@ -149,6 +149,12 @@ class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """Members below the sender whose parents do not hear them."""
     quorate: bool = True
     """False from a voter that does not hear a majority."""
+    doubts: bool = False
+    """The pre-vote: the sender's leader has no majority, or is falling silent."""
+    seeks: tuple[Text, ...] = ()
+    """From a voter with no direct majority: the voters that it does not hear."""
+    bridges: tuple[Text, ...] = ()
+    """Those whom the receiver seeks, and to whom the sender passes its messages on."""
     stalled: Text = ""
     cause: Cause = ""
     root_report: RootReport | None = None
@@ -179,6 +185,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
 
     deaf: bool | None = False
     """The sender does not hear the receiver. None if it has not listened long enough to tell."""
+    unheard: tuple[Text, ...] = ()
+    """To a voter: the voters and heads that the sender watches and does not reach."""
     holds: Ballot = NO_BALLOT
     """The ballot of the proposal that the sender holds."""
     receipt: Receipt = Receipt.NOTHING
@@ -342,7 +350,17 @@ class Aside(Message, frozen=True):
     probe: tuple[Text, ...] = ()
     present: Count = 0
     call: Count = 0
-    """These three are as in `PeerState`."""
+    doubts: bool = False
+    """These four are as in `PeerState`."""
+
+
+class Bridged(Message, frozen=True):
+    """From one voter to another that it cannot reach. A member that reaches both passes it on."""
+
+    origin: Text
+    incarnation: int
+    target: Text
+    body: Heartbeat | Offer | Ballots
 
 
 class Start(Message, frozen=True):
@@ -503,7 +521,7 @@ class Fingerprints(Message, frozen=True):
 
 Feed = Start | Decided | Listed | Fetch | Slice | TooOld
 Probing = Probe | Probed | Warm | Knocked | Motion | Inquire | Attest
-Deciding = Offer | Ballots | Aside
+Deciding = Offer | Ballots | Aside | Bridged
 Body = (
     Heartbeat
     | Part

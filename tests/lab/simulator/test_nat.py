@@ -9,6 +9,7 @@ from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.log.records import Member
 from swarmfill.group.members.reachability import Knocker, Reports
 from swarmfill.group.node.heartbeats import Heartbeats
+from swarmfill.group.paxos import bridges
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.world import World
@@ -211,7 +212,7 @@ def test_a_member_gets_its_roles_back_once_its_port_is_opened():
     assert_all_train(world)
 
 
-def test_voters_that_cannot_reach_each_other_can_be_recovered_from():
+def voters_with_no_link():
     """The knocks have not had their time, and the one that links them has lost its seat."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(
@@ -221,6 +222,19 @@ def test_voters_that_cannot_reach_each_other_can_be_recovered_from():
         world.launch([Host("w0"), *(Host(name, nat=name) for name in "abc")])
         world.timeline.run(10)
     assert "w0" not in view(world).voters
+    return world
+
+
+def test_voters_that_cannot_reach_each_other_vote_through_a_member_that_all_can_dial():
+    world = voters_with_no_link()
+    assert not any(each.sidecar.stalled for each in world.live())
+    world.settle()
+    assert not world.checker.recoveries
+
+
+def test_voters_that_cannot_reach_each_other_can_be_recovered_from(monkeypatch):
+    monkeypatch.setattr(bridges, "sought", lambda _: ())
+    world = voters_with_no_link()
     assert {each.sidecar.status.stall_cause for each in world.live()} == {"majority"}
     world.settle()
     assert world.checker.recoveries == 1

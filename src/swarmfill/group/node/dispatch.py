@@ -12,6 +12,7 @@ from swarmfill.group.log.records import Payload
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Knocked, MembershipRequest, Motion
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
+from swarmfill.group.paxos import bridges
 from swarmfill.group.paxos.acceptor import LogReplica
 
 _RELAYS = 2
@@ -56,6 +57,8 @@ def dispatch(
         report(context, replica, follower, body)
     elif isinstance(body, messages.Ballots):
         replica.agreement.receive(peer, body, payload)
+    elif isinstance(body, messages.Bridged):
+        bridges.receive(context, replica, peer, body, payload)
 
 
 def report(

@@ -15,6 +15,7 @@ from swarmfill.group.messages import (
     PeerState,
 )
 from swarmfill.group.node.stalls import Stalls
+from swarmfill.group.paxos import bridges
 from swarmfill.group.paxos.acceptor import LogReplica
 
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
@@ -68,10 +69,16 @@ class Heartbeats:
         probes = self._probes()
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
-        if lost and quorate and not context.voter:  # The voters may not reach each other.
-            quorate = any(context.trusts(n) and context.peer(n).state.quorate for n in view.voters)
+        if (
+            lost and not context.voter
+        ):  # The voters may reach each other and not it, or the reverse.
+            heard = filter(context.trusts if quorate else context.confirms, view.voters)
+            quorate = any(context.peer(name).state.quorate for name in heard)
+        doubts, seeks = replica.agreement.doubts_leader, bridges.sought(context)
+        # A voter's leader may reach a majority although it does not itself.
+        has_majority = quorate or (context.voter and not doubts)
         if view.members or delivered:  # The trainer gets the last step before it hears of the end.
-            self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
+            self.stalls.poll(replica, has_majority, self._informant(upstream, attached, follower))
         missing = self._missing()
         parent = context.topology.parent(context.me.name)
         orphan = attached and upstream is not None and upstream != parent
@@ -103,6 +110,9 @@ class Heartbeats:
                 failed=tuple(each for each in asked if not context.trusts(each)) if asked else (),
                 missing=missing if is_up or peer.state.want else (),
                 quorate=quorate,
+                doubts=doubts and name in view.voters,
+                seeks=seeks,
+                bridges=bridges.offered_to(context, peer) if peer.state.seeks else (),
                 stalled=self.stalls.current.reason,
                 cause=self.stalls.current.cause,
                 root_report=context.root_report
@@ -127,8 +137,10 @@ class Heartbeats:
         if context.ranked:
             ready = replica.round.ready() if upward else 0
         below = (context.peer(child).gossip.link_times for child in context.children())
+        watched = context.core if peer.name in context.view.voters else ()
         return Gossip(
             deaf=context.peers.deaf_to(peer),
+            unheard=tuple(name for name in watched if not context.trusts(name)),
             holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
             receipt=replica.round.receipt(peer.name),
             merged=replica.round.merged(peer.name),
@@ -191,6 +203,8 @@ class Heartbeats:
             names += exchange.peers  # They cannot dial it to say where their stripes come from.
         lost = upstream is None and replica.office is None
         names += replica.warmer.edges
+        names += bridges.asked_for(context)
+        names += (far.bridge.name for far in context.bridged.values() if far.bridge)
         if context.voter:
             names += context.core
         elif lost or (context.member and me in context.core) or (leaving and not context.member):

@@ -36,7 +36,7 @@ from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Heartbeats
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
 from swarmfill.group.node.phases import TRANSITIONS, Phase
-from swarmfill.group.paxos import asides, recovery
+from swarmfill.group.paxos import asides, bridges, recovery
 from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.paxos.agreement import AgreementFactory
 from swarmfill.group.paxos.instance import Paxos
@@ -612,7 +612,9 @@ class Node:
         except ProtocolError:  # It was listed wrongly, and will be listed again.
             follower.fetcher.clear()
         self._requester.poll(replica, follower)
+        bridges.choose(context)
         replica.poll(leaving)
+        bridges.send(context, replica)
         self._requester.poll(replica, follower)
         view = context.view
         if replica.round.attempts.finishing and context.ranked:

@@ -160,7 +160,7 @@ class Stalls:
 def _lost_majority(context: Context) -> str:
     """A vote belongs to a process, so a voter that has been restarted never returns."""
     view = context.view
-    silent = [name for name in view.voters if not context.trusts(name)]
+    silent = [name for name in view.voters if not context.reaches(name)]
     restarted = context.peers.restarted(view.members[x] for x in silent if x in view.members)
     remedy = "Training goes on when they return, or after `swarmfill recover`"
     if len(view.voters) - len(restarted) < view.majority:

@@ -18,6 +18,10 @@ class Agreement(Protocol):
     def ballot(self) -> Ballot:
         """The highest known. Its owner is the leader, who collects the step and proposes."""
 
+    @property
+    def doubts_leader(self) -> bool:
+        """This worker votes, and would back an election."""
+
     def open(self) -> None:
         """The view has advanced: begin on the next record."""
 

@@ -36,8 +36,8 @@ def send(context: Context, replica: LogReplica) -> None:
             needed = peer.ballots and peer.ballots.index > peer.state.index
             said, record = peer.told or PeerState(), _next_record(context, replica, peer)
             ballots = peer.ballots if needed else None
-            news = said.failed, ballots, record, said.probe, said.present, said.call
-            told, told_at = peer.sent.get(Aside, (((), None, None, (), 0, 0), -math.inf))
+            news = said.failed, ballots, record, said.probe, said.present, said.call, said.doubts
+            told, told_at = peer.sent.get(Aside, (((), None, None, (), 0, 0, False), -math.inf))
             again_s = _ASK_S if asks else _AGAIN_S if any(news) else math.inf
             if news != told or now - told_at > again_s:
                 peer.sent[Aside] = news, now
@@ -56,6 +56,7 @@ def receive(replica: LogReplica, peer: Peer, aside: Aside) -> None:
             probe=aside.probe,
             present=aside.present,
             call=aside.call,
+            doubts=aside.doubts,
         )
     if isinstance(aside.record, Offer):
         replica.take_offer(aside.record, b"")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from swarmfill.group.allreduce.broadcast import spreads_first
 from swarmfill.group.context import Context, Proposal
-from swarmfill.group.failure_detector import Peer
+from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
 from swarmfill.group.log.records import Payload, Record
 from swarmfill.group.messages import NO_BALLOT, Ballot, Ballots, Offer, Prepare, Promise, Vote
 from swarmfill.group.paxos.agreement import Spread
@@ -62,6 +62,17 @@ class Paxos:
             self._accept(proposal)
 
     @property
+    def doubts_leader(self) -> bool:
+        """It begins a heartbeat before the silence is over, so the pre-vote costs no time."""
+        context, leader = self._context, self.ballot[1]
+        if not context.voter:
+            return False
+        return self._leaderless() or (
+            leader != context.me.name
+            and context.peers.silent(context.voter_peer(leader), -HEARTBEAT_S)
+        )
+
+    @property
     def is_spreading(self) -> bool:
         held = None if self._held is self._accepted else self._held
         return held is not None and held.ballot == self._mine == self.ballot
@@ -87,7 +98,7 @@ class Paxos:
             vote = self._votes[context.me.name][1]
             for name in context.core:
                 if name != context.me.name:
-                    peer = context.peer(name)
+                    peer = context.voter_peer(name)
                     if peer.due(Vote, vote, context.clock.now):
                         context.send(peer, vote)
 
@@ -137,10 +148,10 @@ class Paxos:
         context, leader = self._context, self.ballot[1]
         if leader == context.me.name:
             return not context.quorate()
-        return not (context.trusts(leader) and context.peer(leader).state.quorate)
+        return not (context.reaches(leader) and context.voter_peer(leader).state.quorate)
 
     def _answer_prepares(self, leaderless: bool) -> None:
-        """A leader that still works keeps its place, so one deaf voter cannot unseat it."""
+        """A leader that still works keeps its place, whoever has stopped hearing it."""
         context = self._context
         for name, (incarnation, prepare) in list(self._prepares.items()):
             may_rise = leaderless or name == self.ballot[1]
@@ -155,7 +166,8 @@ class Paxos:
             if accepted := self._accepted:
                 offer = Offer(accepted.ballot, accepted.record)
                 payload = b"" if accepted.view.head == prepare.holds else accepted.payload
-            context.send(context.peer(name), Promise(prepare.index, prepare.ballot, offer), payload)
+            promise = Promise(prepare.index, prepare.ballot, offer)
+            context.send(context.voter_peer(name), promise, payload)
 
     def _campaign(self, leaderless: bool) -> None:
         context, now = self._context, self._context.clock.now
@@ -174,7 +186,7 @@ class Paxos:
             prepare = Prepare(self._index, self._mine, holds)
             for name in context.view.voters:
                 if name != context.me.name and name not in self._promises:
-                    peer = context.peer(name)
+                    peer = context.voter_peer(name)
                     if peer.due(Prepare, prepare, now):
                         context.send(peer, prepare)
 
@@ -185,8 +197,17 @@ class Paxos:
     def _my_turn(self, waited_s: float) -> bool:
         context = self._context
         earlier = context.view.voters[: context.view.voters.index(context.me.name)]
-        rivals = sum(context.trusts(name) for name in earlier if name != self.ballot[1])
-        return waited_s >= rivals * _TURN_S and context.quorate()
+        rivals = sum(context.reaches(name) for name in earlier if name != self.ballot[1])
+        return waited_s >= rivals * _TURN_S and self._could_win()
+
+    def _could_win(self) -> bool:
+        """The pre-vote. Everybody follows a ballot once anybody has promised it, so without this a
+        minority that is cut off from the leader would depose it."""
+        context = self._context
+        others = (name for name in context.view.voters if name != context.me.name)
+        states = (context.voter_peer(name).state for name in others if context.reaches(name))
+        willing = sum(state.doubts and state.index == context.view.index for state in states)
+        return willing + 1 >= context.view.majority
 
     def _take_office(self) -> None:
         """The candidate promises last, so a lost campaign does not cost the leader its vote."""

@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable
 
 from swarmfill.group import events
-from swarmfill.lab.simulator import refill
+from swarmfill.lab.simulator import refill, routes
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.labs import Labs
 from swarmfill.lab.simulator.model import Claim, Host, Job
@@ -26,23 +26,29 @@ _HANG_S = 100.0
 _CLAIMS: tuple[Claim, ...] = ("", "", "", "exact", "exact", "exact", "own", "wrong")
 
 
-def play(seed: int, tracer: Callable[[str], None] | None = None, swarm: bool = False) -> World:
+def play(
+    seed: int, tracer: Callable[[str], None] | None = None, swarm: bool = False, cuts: bool = False
+) -> World:
     """Raises `Violation`, or whatever the production code raised.
 
-    With `swarm`, the story is of a refilled region, whatever kind the seed would draw.
+    With `swarm`, the story is of a refilled region, whatever kind the seed would draw. With
+    `cuts`, it is of failed routes.
     """
     chance = random.Random(f"story {seed}")
     kind = chance.choices(("calm", "loss", "hang", "crowd", "storm"), (10, 10, 2, 10, 68))[0]
     kind = "swarm" if swarm else kind
+    if cuts or (kind == "storm" and random.Random(f"routes {seed}").random() < 0.06):
+        kind = "routes"
     layout = random.Random(f"labs {seed}")
     walled = kind == "storm" and layout.random() < 0.3
     kind = "walls" if walled and layout.random() < 0.25 else kind
-    stable = kind in ("storm", "walls", "calm", "loss") and layout.random() < 0.3
+    stable = kind in ("storm", "walls", "calm", "loss", "routes") and layout.random() < 0.3
     preempted = stable and kind in ("storm", "loss") and not walled and layout.random() < 0.3
     kind, stable = ("loss", False) if preempted else (kind, stable)
+    is_timed = kind in ("loss", "routes")
     job = Job(
         reduction=chance.choice(("mean", "mean", "gather")),
-        step_s=0.4 if kind == "loss" else chance.choice((0.0, 0.4, 0.4, 0.4, 1.5)),
+        step_s=0.4 if is_timed else chance.choice((0.0, 0.4, 0.4, 0.4, 1.5)),
         freeze_s=chance.choice((0.02, 0.02, 0.02, 4.0)) if kind == "calm" else 0.02,
         hash_s=chance.choice((0.001, 0.001, 0.001, 0.04, 0.04, 0.25)),
         seals=chance.choice((True, True, True, True, False)),
@@ -67,13 +73,15 @@ def play(seed: int, tracer: Callable[[str], None] | None = None, swarm: bool = F
     world = World(seed, job, tracer)
     world.trace(kind, job)
     labs = Labs(world, layout, walled, stable)
-    story = _Story(world, chance, labs, uneven=kind != "loss")
+    story = _Story(world, chance, labs, uneven=not is_timed)
     sizes = (3, 4, 5, 7, 12) if kind == "loss" else (1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 12)
     founders = [story.new_host() for _ in range(chance.choice(sizes))]
     if kind == "hang":
         story.hang(founders)
     elif kind == "crowd":
         story.crowd(founders[0])
+    elif kind == "routes":
+        routes.cut_routes(world, chance, story.new_host)
     elif kind == "walls" or preempted:
         world.found(founders)
         (labs.preempt if preempted else labs.replace_in_turn)(story.new_host)
