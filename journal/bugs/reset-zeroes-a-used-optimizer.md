@@ -9,7 +9,7 @@ Subject: Training. Rank 2. Fixed.
 **Cause.** Such an optimizer's first state is not known, and zeros were taken for it.
 
 **Fix.** The adapter keeps the state that the optimizer came with, and a reset puts that back, which is what a new process would have. Three kinds still start from zero: Adam's and SGD's moments, for which that is right,
-a state that came not finite or is no plain dense tensor, and [one with copies of the weights](used-optimizer-with-copies-is-zeroed.md).
+a state that came not finite or is no plain dense tensor, and one with copies of the weights, which is [refused if it holds more than Adam's moments](used-optimizer-with-copies-is-zeroed.md).
 
 **Cost.** One copy of such a state in host memory. It needs none if it is handed over before its first step.
 

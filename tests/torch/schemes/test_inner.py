@@ -319,18 +319,19 @@ class MadeAtOnce(torch.optim.Optimizer):
 
     declared = MappingProxyType({"master": "follow", "first": "reference"})
 
-    def __init__(self, params, lr):
+    def __init__(self, params, lr, key="mean"):
         super().__init__(params, {"lr": lr})
+        self.key = key
         for param in self.param_groups[0]["params"]:
-            copies = {key: param.detach().clone() for key in ("master", "first")}
-            self.state[param] = {**copies, "mean": torch.zeros_like(param), "step": 0}
+            copies = {each: param.detach().clone() for each in ("master", "first")}
+            self.state[param] = {**copies, key: torch.zeros_like(param), "step": 0}
 
     @torch.no_grad()
     def step(self):
         for param in self.params():
             state = self.state[param]
             state["step"] += 1
-            mean = state["mean"].lerp_(param.grad + param - state["first"], 0.5)
+            mean = state[self.key].lerp_(param.grad + param - state["first"], 0.5)
             param.copy_(state["master"].sub_(self.param_groups[0]["lr"] * mean))
 
     def params(self):
@@ -356,8 +357,30 @@ def test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows(con
 class Rebinding(MadeAtOnce):
     def step(self):
         for state in self.state.values():
-            state["mean"] = state["mean"].clone()
+            state[self.key] = state[self.key].clone()
         super().step()
+
+
+def stepped_once(optimizer):
+    sum(each.sum() for each in optimizer.params()).backward()
+    optimizer.step()
+    optimizer.zero_grad()
+    return optimizer
+
+
+@both_dilocos
+@pytest.mark.parametrize("kind", [MadeAtOnce, Rebinding])
+def test_a_used_optimizer_with_copies_and_a_state_of_unknown_start_is_refused(scheme, kind):
+    with pytest.raises(UnsupportedValue, match=r"'mean' begins.*before its first step"):
+        Job(scheme, lambda params, lr: stepped_once(kind(params, lr)))
+
+
+def test_so_is_one_whose_step_sizes_a_reset_would_zero():
+    (param := nn.Parameter(torch.arange(8.0))).grad = torch.ones(8)
+    (optimizer := type("Own", (torch.optim.Rprop,), {})([param])).step()
+    optimizer.state[param]["master"] = param.detach().clone()
+    with pytest.raises(UnsupportedValue, match="before its first step"):
+        InnerOptimizer(optimizer, False, {"master": "follow"})
 
 
 @both_dilocos
@@ -368,12 +391,9 @@ def test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference(
     firsts = []
 
     def warmed_up(params, lr):
-        optimizer = kind(params := list(params), lr)
+        optimizer = kind(params := list(params), lr, "exp_avg")
         firsts.append(params[0].detach().clone())
-        sum(each.sum() for each in params).backward()
-        optimizer.step()
-        optimizer.zero_grad()
-        return optimizer
+        return stepped_once(optimizer)
 
     job = Job(scheme, warmed_up)
     for _ in range(2):
@@ -383,7 +403,7 @@ def test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference(
         swarmfill.restore(job.replica.state, path)
         state = job.optimizer.state[job.bare.weight]
         assert torch.equal(state["first"], firsts[0])
-        assert not state["mean"].any() and not state["step"]
+        assert not state["exp_avg"].any() and not state["step"]
 
 
 def used_before(kind, gradient=1.0):

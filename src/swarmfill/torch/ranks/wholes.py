@@ -103,6 +103,8 @@ class Wholes:
         count = sum(each.own.numel() for each in self._params.values())
         self.spare = node.take(torch.empty(8 * count, dtype=torch.uint8, device="meta"))
         self._kept: list[_Param] = []
+        self.stepped_by_ranks: set[int] = set()
+        """The ids of the program's parameters that a DiLoCo trains. It may freeze them at will."""
         self.model = _shadow(self._real, {id(p.own): p.whole for p in self._params.values()})
         self._forms = self._forms_now()
         self._marks: list[int] = []
@@ -182,6 +184,8 @@ class Wholes:
     def scatter(self, everything: bool, trained: list[bool]) -> None:
         """On every rank: the whole parameters' rows become its own."""
         for each, flag in zip(self._params.values(), trained, strict=True):
+            if id(each.own) in self.stepped_by_ranks:
+                continue
             if each.own.requires_grad != flag or each.whole.requires_grad != flag:
                 each.own.requires_grad = each.whole.requires_grad = flag
         for own, whole, values, _ in self._changed(everything):
@@ -252,7 +256,11 @@ class Wholes:
         return _Param(own, whole, values, gradient)
 
     def _changed(self, everything: bool) -> list[_Param]:
-        return [each for each in self._kept if everything or each.whole.requires_grad]
+        return [
+            each
+            for each in self._kept
+            if everything or each.whole.requires_grad or id(each.own) in self.stepped_by_ranks
+        ]
 
     def _mark(self) -> None:
         self._marks = [_mark_of(each.own) for each in self._kept]

@@ -27,7 +27,7 @@ def all_finite(values: Iterable[object]) -> bool:
             array = np.asarray(value)
             if array.dtype.kind == "f" and not np.isfinite(array).all():
                 return False
-        if isinstance(value, torch.Tensor) and value.is_floating_point():
+        if isinstance(value, torch.Tensor) and _has_nonfinite(value.dtype):
             tensors.append(_dense(value))
     # The norm of finite values can overflow, so only a finite norm settles it.
     return bool(torch.nn.utils.get_total_norm(tensors).isfinite()) or all(
@@ -39,6 +39,11 @@ def all_finite(values: Iterable[object]) -> bool:
 def norm_of(tensors: Iterable[torch.Tensor]) -> float:
     """Of this rank's rows. It may overflow although all values are finite."""
     return float(torch.nn.utils.get_total_norm(list(map(_dense, tensors))))
+
+
+def _has_nonfinite(dtype: torch.dtype) -> bool:
+    """Packed floats of four bits have no such values, and PyTorch cannot convert them."""
+    return dtype.is_floating_point and not str(dtype).startswith("torch.float4")
 
 
 def _dense(tensor: torch.Tensor) -> torch.Tensor:

@@ -359,7 +359,7 @@ class TorchState:
     def _reader(self) -> Callable[[], _Survey]:
         """Takes references now, and leaves the slow part to whoever needs it, on any thread."""
         state_dicts = [component.read() for component in self._components]
-        trained = bytes([tensor.requires_grad for tensor in self.tensors.values()])
+        trained = self._trained_flags()
         own = {"settings": self._settings, "probe": self._record, "trained": trained}
         own |= {"began": self._began, "notes": self.notes.copy()}
 
@@ -371,6 +371,13 @@ class TorchState:
             return flat, layout.survey(flat)
 
         return flatten
+
+    def _trained_flags(self) -> bytes:
+        return bytes([tensor.requires_grad for tensor in self.tensors.values()])
+
+    def _take_flags(self, flags: bytes) -> None:
+        for tensor, trained in zip(self.tensors.values(), flags, strict=True):
+            tensor.requires_grad, tensor.grad = bool(trained), None
 
     def _is_fixed(self, name: str) -> bool:
         return name in self.tensors or name.startswith(self._fixed)
@@ -461,8 +468,7 @@ class TorchState:
         if theirs[OWN]["began"] not in (self._began, b""):
             self._chosen.log_taken_over(theirs[OWN]["began"])
         self._began, self.notes = theirs[OWN]["began"], theirs[OWN]["notes"]
-        for tensor, trained in zip(self.tensors.values(), theirs[OWN]["trained"], strict=True):
-            tensor.requires_grad, tensor.grad = bool(trained), None
+        self._take_flags(theirs[OWN]["trained"])
         for component in self._components:
             (component.load if whole else component.begin)(theirs[component.name], targets)
         self._take_seeded(seeded)

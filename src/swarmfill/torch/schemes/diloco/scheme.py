@@ -36,6 +36,7 @@ from swarmfill.torch.schemes.diloco.roll_call import Answer, closes, length
 from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, Round
 from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
+from swarmfill.torch.schemes.local.frozen import Frozen
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
@@ -90,6 +91,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
         unsynced_buffers: Sequence[str] = (),
+        averaged_parameters: Sequence[str] | None = None,
         device: torch.device | str | None = None,
         after_load: Callable[[], object] | None = None,
         probe: bool = True,
@@ -107,14 +109,17 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
-        self._averaged = Averaged(weights, unsynced_buffers, self.team, lambda: self.state.notes)
+        frozen = Frozen(weights, self._params, averaged_parameters, self.team)
+        self._averaged = Averaged(
+            weights, unsynced_buffers, frozen, self.team, lambda: self.state.notes
+        )
         self._vector = Vector(masters, counts=self._averaged.size)
         self._outer, self._names_outer = (outer or NESTEROV)(self._vector.params), bool(outer)
         objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
         self.state = LocalState(
             weights,
             objects,
-            masters=masters,
+            masters=masters | frozen.copies,
             settings={"inner_steps": inner_steps, **self._averaged.settings, **settings},
             fixed_settings={"trained parameters": len(masters)},
             digests=self._inner.references,
@@ -139,7 +144,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._excuse, self._excuses = Excuse(), Excuses()
         self._weight = self._losses = self._losses_weight = 0.0
         if self.team:
-            self.team.attach(self, weights.replicated.values())
+            self.team.attach(self, (weights.replicated | frozen.copies).values())
 
     def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
         if not step:  # The count begins again, but the model goes on.
@@ -374,6 +379,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """Runs after a restore. In an earlier release's checkpoint, every step is a round."""
+        self._averaged.restored()
         if self._names_outer or _SIZED in self.state.notes:
             self.state.notes[_SIZED] = not self._names_outer
         if "tally" not in self.state.notes:

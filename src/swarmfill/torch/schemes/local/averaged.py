@@ -1,23 +1,22 @@
-"""The trainer's side of the buffers that both DiLoCos average."""
+"""The trainer's side of the buffers, and the frozen Parameters, that both DiLoCos average."""
 
 from __future__ import annotations
 
 import bisect
 import itertools
 import logging
-from collections.abc import Callable, Collection, Iterator, Sequence
-from fnmatch import fnmatchcase
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
-from swarmfill.errors import ConfigError
 from swarmfill.outer import buffers
 from swarmfill.outer.buffers import Values
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.team import Team
-from swarmfill.torch.state.names import plain
+from swarmfill.torch.schemes.local.frozen import Frozen, can_average, matching
+from swarmfill.torch.state.sharding import first_value, is_sharded, local, speaks_for
 from swarmfill.torch.state.weights import Weights
 
 log = logging.getLogger(__name__)
@@ -39,36 +38,42 @@ class Averaged:
 
     A value that is or stands for an infinity, as in a mask, is left alone. So is a buffer that has
     changed its shape. With several ranks, rank 0's values are the worker's, and the others follow.
+
+    The `frozen` Parameters come after the buffers. Of one that is sharded, each rank has its rows.
     """
 
     def __init__(
         self,
         weights: Weights,
         unsynced: Sequence[str],
+        frozen: Frozen,
         team: Team | None,
         notes: Callable[[], dict[str, Any]],
         room: Room | None = None,
     ) -> None:
         self._notes, self._slots, self._shapes = notes, weights.buffer_slots, {}
-        own, names = _matching(self._slots, unsynced, "unsynced_buffers"), dict[int, str]()
+        own, names = self._matching(unsynced, "unsynced_buffers"), dict[int, str]()
+        self.frozen, self._replicated = frozen, weights.replicated
         self._ties: dict[str, str] = {}
         taken = {each.untyped_storage() for each in weights.replicated.values()}
         for name, slot in self._slots.items():
             buffer = getattr(*slot)
-            if buffer.is_floating_point() and not (
-                name in own or buffer.untyped_storage() in taken
-            ):
+            if can_average(buffer) and not (name in own or buffer.untyped_storage() in taken):
                 if (first := names.setdefault(id(buffer), name)) == name:
                     self._shapes[name] = buffer.shape
                 else:
                     self._ties[name] = first
         if room:
             self._fit(room)
+        self._shapes |= {name: param.shape for name, param in frozen.live.items()}
         self.sizes = {name: shape.numel() for name, shape in self._shapes.items()}
         self._names = list(self.sizes)
         self._edges = list(itertools.accumulate(self.sizes.values(), initial=0))
         self.size = self._edges[-1]
-        self.settings = {"the synced buffers' size": self.size} if self.size else {}
+        self.settings: dict[str, Any] = {"the synced buffers' size": self.size} if self.size else {}
+        self.settings |= {f"the frozen {name}": "averaged" for name in frozen.live}
+        self._rank = team.node.rank if team else 0
+        self._read_rows = team.node.task(self._read_own_rows) if team else None
         self._write = team.node.task(self._write_own) if team else self._write_own
         self._hand = team.node.task(self._take) if team else self._take
         self._handed = b""
@@ -76,8 +81,11 @@ class Averaged:
         """The group's values as the model last got them."""
         self._offered: dict[int, Values] = {}
 
+    def _matching(self, patterns: Sequence[str], argument: str) -> set[str]:
+        return matching(self._slots, patterns, argument, "persistent buffer")
+
     def _fit(self, room: Room) -> None:
-        exempt = _matching(self._slots, room.exempt, "large_synced_buffers")
+        exempt = self._matching(room.exempt, "large_synced_buffers")
         exempt |= {first for name, first in self._ties.items() if name in exempt}
         sizes = {name: shape.numel() for name, shape in self._shapes.items() if name not in exempt}
         if large := buffers.too_large(sizes, room.rows):
@@ -97,11 +105,27 @@ class Averaged:
 
     def found(self) -> None:
         """The model's values become the group's. Restored ones may have more digits, and stay."""
+        self.frozen.keep()
         values, group = self._read(ALL), self.group
-        for _, buffer, _, flat in self._pieces(ALL):
+        for _, buffer, _, flat in self._pieces(ALL, wholes=True):
             if group is not None and copy_with(buffer, ALL, group[flat]).equal(buffer):
                 np.copyto(values[flat], group[flat], where=np.isfinite(group[flat]))
         values[np.abs(values) > buffers.LARGEST] = np.nan
+        self._store(values)
+
+    def restored(self) -> None:
+        """The saved run may have averaged other tensors. Each gets the values that it had there."""
+        if self.group is not None or not (saved := buffers.by_name(self._notes())):
+            return
+        for name in saved.keys() & self._replicated.keys() - self.sizes.keys():
+            assign(param := self._replicated[name], copy_with(param, ALL, saved[name]))
+        values = np.full(self.size, np.nan, np.float32)
+        for name, _, _, flat in self._pieces(ALL, wholes=True):
+            if len(saved.get(name, ())) == self.sizes[name]:
+                values[flat] = saved[name]
+        self._store(values)
+
+    def _store(self, values: Values) -> None:
         if self.size:
             buffers.store(self._notes(), self.sizes, self._ties, values)
         else:
@@ -142,10 +166,13 @@ class Averaged:
     def synced(self) -> dict[str, torch.Tensor]:
         """Returns copies of the group's buffers, under their names in the model."""
         values = np.frombuffer(self._handed, np.float32)
-        pieces = self._pieces(slice(0, len(values)))
-        copies = {
-            name: copy_with(buffer, ALL, values[flat]).cpu() for name, buffer, _, flat in pieces
-        }
+        live = self.frozen.live.items() if len(values) else ()
+        copies = {name: param.detach().clone() for name, param in live if is_sharded(param)}
+        for name, buffer, _, flat in self._pieces(slice(0, len(values))):
+            if name in copies:
+                local(copies[name]).copy_(copy_with(buffer, ALL, values[flat]))
+            else:
+                copies[name] = copy_with(buffer, ALL, values[flat]).cpu()
         copies |= {name: copies[first] for name, first in self._ties.items() if first in copies}
         return {name.removeprefix("model."): each for name, each in copies.items()}
 
@@ -153,16 +180,30 @@ class Averaged:
         self._handed = content
 
     def _read(self, window: slice) -> Values:
+        start, stop, _ = window.indices(self.size)
+        live = (self.frozen.live.get(name) for name, *_ in self._pieces(window, wholes=True))
+        if not (self._read_rows and any(map(is_sharded, live))):
+            return self._read_own(window)
+        by_rank = [np.frombuffer(each, np.float32) for each in self._read_rows(start, stop)]
+        values: Values = np.fmax.reduce(by_rank)
+        return values
+
+    def _read_own_rows(self, start: int, stop: int) -> bytes:
+        return self._read_own(slice(start, stop)).tobytes()
+
+    def _read_own(self, window: slice) -> Values:
+        """With NaN for the values that are another rank's to tell."""
         values = np.full(len(range(self.size)[window]), np.nan, np.float32)
-        for _, buffer, own, flat in self._pieces(window):
-            # After `numpy()` on a view of it, the buffer could never be resized.
-            torch.from_numpy(values)[flat] = buffer.detach().reshape(-1)[own].cpu()
+        for name, buffer, own, flat in self._pieces(window):
+            if speaks_for(self.frozen.live.get(name, buffer), self._rank):
+                # After `numpy()` on a view of it, the buffer could never be resized.
+                torch.from_numpy(values)[flat] = buffer.detach().reshape(-1)[own].cpu()
         return values
 
     def _rounded(self, window: slice, values: Values) -> Values:
         """The group's values as the model can hold them. The rest is no move of the worker's."""
         rounded = values.copy()
-        for _, buffer, _, flat in self._pieces(window):
+        for _, buffer, _, flat in self._pieces(window, wholes=True):
             piece = torch.from_numpy(rounded)[flat]
             piece.copy_(piece.to(buffer.dtype))
         return rounded
@@ -174,26 +215,26 @@ class Averaged:
                 with torch.inference_mode(buffer.is_inference()):
                     assign(buffer, new)
 
-    def _pieces(self, window: slice) -> Iterator[tuple[str, torch.Tensor, slice, slice]]:
-        """Each buffer in the window, and the shared range as it and the window count it."""
+    def _pieces(
+        self, window: slice, wholes: bool = False
+    ) -> Iterator[tuple[str, torch.Tensor, slice, slice]]:
+        """Each buffer in the window, and the shared range as it and the window count it.
+
+        Of a Parameter it gives this rank's rows, or its copy if `wholes`.
+        """
         start, stop, _ = window.indices(self.size)
         first = bisect.bisect(self._edges, start) - 1
         for at in range(first, bisect.bisect_left(self._edges, stop)):
             name, begins = self._names[at], self._edges[at]
-            low, high = max(start, begins), min(stop, self._edges[at + 1])
-            buffer = getattr(*self._slots[name])  # A forward pass may have replaced it.
-            if torch.is_tensor(buffer) and buffer.shape == self._shapes[name]:
+            if (param := (self.frozen.copies if wholes else self.frozen.live).get(name)) is None:
+                buffer = getattr(*self._slots[name])  # A forward pass may have replaced it.
+                if not (torch.is_tensor(buffer) and buffer.shape == self._shapes[name]):
+                    continue
+            else:
+                buffer, begins = local(param), begins + first_value(param)
+            if (low := max(start, begins)) < (high := min(stop, begins + buffer.numel())):
                 own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
                 yield name, buffer, own, flat
-
-
-def _matching(names: Collection[str], patterns: Sequence[str], argument: str) -> set[str]:
-    found = set()
-    for each in patterns:
-        if not (own := {n for n in names if fnmatchcase(n.removeprefix("model."), plain(each))}):
-            raise ConfigError(f"{argument}: no persistent buffer matches {each!r}")
-        found |= own
-    return found
 
 
 def copy_with(buffer: torch.Tensor, own: slice, values: Values) -> torch.Tensor:

@@ -61,6 +61,7 @@ class Inner:
         self._clip_norm = require_clip_norm(clip_norm)
         self.stepped = self._trained(weights)
         """The parameters that get gradients."""
+        self._names, self._held = weights.names, set(map(id, self._params_held()))
         self.twins = twins = twins_among(weights.replicated, self.stepped) if streams else {}
         moved = {twins.get(name, name) for name in self.stepped}
         self.params = {name: each for name, each in weights.replicated.items() if name in moved}
@@ -108,6 +109,7 @@ class Inner:
         The gradient is dropped in the `muted` ranges of the parameters' values, laid end to end. A
         skipped step lowers the loss scale only if `backs_off`.
         """
+        self._require_same_trained()
         self._watch.check(self.stepped, group_is_idle)
         self.wind_schedulers(step)
         scaler = self.scaler
@@ -284,9 +286,26 @@ class Inner:
         finally:
             self._stepping = False
 
+    def _params_held(self) -> list[torch.Tensor]:
+        return [param for each in self._optimizers for param in stepping.params_of(each)]
+
+    def _require_same_trained(self) -> None:
+        """The optimizer would step any other parameter too, which no sync would ever send."""
+        for param in self._params_held():
+            name, is_new = self._names.get(id(param), "a tensor"), id(param) not in self._held
+            if is_new or (param.grad is not None and name not in self.stepped):
+                now, then = (
+                    ("is in the optimizer", "not") if is_new else ("has a gradient", "frozen")
+                )
+                raise ConfigError(
+                    f"{name!r} {now}, but was {then} when the adapter was made, and DiLoCo cannot "
+                    "change its trained parameters. Nothing was committed. To train a layer only "
+                    "later, give it to the optimizer from the start, and freeze it after making "
+                    "the adapter."
+                )
+
     def _trained(self, weights: Weights) -> dict[str, torch.Tensor]:
-        groups = [group for each in self._optimizers for group in each.param_groups]
-        optimized = {id(param) for group in groups for param in group["params"]}
+        optimized = set(map(id, self._params_held()))
         if not optimized <= weights.names.keys():
             raise ConfigError("DiLoCo's inner optimizer may hold only the model's own parameters")
         trained = {

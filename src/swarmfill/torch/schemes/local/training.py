@@ -27,6 +27,7 @@ from swarmfill.torch.member import GaveUp, Worker
 from swarmfill.torch.memory import kept_from_children
 from swarmfill.torch.schemes import stages
 from swarmfill.torch.schemes.base import Scheme
+from swarmfill.torch.schemes.local.averaged import Averaged
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
@@ -55,6 +56,7 @@ class LocalState(TorchState):
     """Seeded: where the inner schedulers were lately."""
     in_step = False
     """No load has begun since the trainer last took the group's news. One may fail half way."""
+    _flags: bytes | None = None
 
     @property
     def devices(self) -> set[Device]:
@@ -67,6 +69,14 @@ class LocalState(TorchState):
             self.arrivals.forget()
         self.in_step = False
         return super().load(description)
+
+    def begin_run(self) -> None:
+        super().begin_run()
+        self._flags = super()._trained_flags()
+
+    def _trained_flags(self) -> bytes:
+        """As the run began. A loop that unfreezes a layer must not change the state by that."""
+        return self._flags or super()._trained_flags()
 
     def keep_seeded(self) -> None:
         """Copies the seeded state between forward passes. A later GPU copy would queue behind
@@ -85,10 +95,15 @@ class LocalState(TorchState):
         super()._take_seeded(seeded)
         self.schedules = seeded.get("schedules", b"")
 
+    def _take_flags(self, flags: bytes) -> None:
+        super()._take_flags(flags)
+        self._flags = flags
+
 
 class LocalTraining(Scheme, Generic[S]):
     state: LocalState
     _inner: Inner
+    _averaged: Averaged
 
     def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
         self.sampler, self._after_load = sampler, after_load
@@ -286,7 +301,9 @@ class LocalTraining(Scheme, Generic[S]):
         if not (team := self.team):
             return inner(weights)
         self._after_load = team.after_load(self._after_load)
-        return spread_inner(team, inner(team.wholes.own_view(weights)))
+        own = inner(team.wholes.own_view(weights))
+        team.wholes.stepped_by_ranks = set(map(id, own.stepped.values()))
+        return spread_inner(team, own)
 
     def _loaded(self) -> None:
         """Notes a load. A member's trainer writes the weights later, as the sync thread must
@@ -298,6 +315,7 @@ class LocalTraining(Scheme, Generic[S]):
 
     def _take_load(self) -> None:
         self._outdated, self.state.in_step = False, True
+        self._averaged.frozen.hand_out()
         self._restart()
         self._inner.load(self._group_steps(), self.state.schedules)
         self.state.schedules = self._inner.shared_schedules()

@@ -38,6 +38,7 @@ from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
 from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import Averaged, Room
+from swarmfill.torch.schemes.local.frozen import Frozen
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import Live
@@ -101,6 +102,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         local_buffers: Sequence[str] = (),
         unsynced_buffers: Sequence[str] = (),
         large_synced_buffers: Sequence[str] = (),
+        averaged_parameters: Sequence[str] | None = None,
         device: torch.device | str | None = None,
         outer_device: torch.device | str = "cpu",
         after_load: Callable[[], object] | None = None,
@@ -139,15 +141,18 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._padding = [padding.within(rows, *each) for each in self._live.ranges]
         self._synced.padding = self._padding
         room = Room(blocks_in(values), large_synced_buffers)
+        moved = {*params, *self._inner.twins}
+        averaged = Frozen(weights, moved, averaged_parameters, team)
         self._averaged = Averaged(
-            weights, unsynced_buffers, team, lambda: self._synced.buffers, room
+            weights, unsynced_buffers, averaged, team, lambda: self._synced.buffers, room
         )
         self._synced.carry_buffers(self._averaged.size)
         settings |= self._averaged.settings | {"inner_steps": inner_steps, "parts": schedule.parts}
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
-        frozen.aliases, moved = weights.aliases | self._inner.twins, {*params, *self._inner.twins}
+        frozen.aliases = weights.aliases | self._inner.twins
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in moved}
+        frozen.replicated |= averaged.copies
         self.state = LocalState(
             frozen,
             {"outer": self._synced, **samplers},
@@ -260,6 +265,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             top_code(int(settings["bits"])) / top_code(synced.bits)
         )
         self._recut.fill()
+        self._averaged.restored()
         # An earlier release's sampler has not recorded them.
         self._tell_parts(before.parts, self._recut.stored_sizes)
         self._tell_parts(self._schedule.parts)
