@@ -1,15 +1,15 @@
-# Sound standbys all stop after their only trainer's bit has flipped
+# Sound standbys all stopped after their only trainer's bit had flipped
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by** an independent test of [the fix for disputed heirs](run-is-left-to-a-disputed-member.md), by a model. That fix caused it.
 
-**How it showed.** A bit flipped in the only trainer's `apply`, and it died two steps later. Three lagging stable standbys had computed the same right state. Each was left the run in turn, and raised `NotReproducible`.
+**How it showed.** A bit flipped in the only trainer's `apply`, and it died two steps later. Three lagging stable standbys had computed the same right state. Each was left the run in turn, and raised `NotReproducible`. Where it was a standby's bit that had flipped, a sound standby beside it could inherit the run, and the two then stopped in a tie.
 
-**Cause.** A disputed heir never asked whether anybody agreed with it, and the leader chose the heir without regard to disputes.
+**Cause.** A disputed heir stopped by itself, without regard to who agreed with it. And an audit counted only the workers that were still there.
 
-Each leaves a rescue file. 22d16f27 went on, but it also went on from a standby's own flip, which is worse.
+**Fix.** The leader [settles the dispute](../disputed-heirs.md) from the holders' roots. That entry also says why the first attempt, 31026a00, broke two other stories.
 
-**Tried, and undone.** In 31026a00 the heir asked the others for their roots, and an equal one ended the dispute. The test below passed, but a flipped heir beside a sound standby stopped the group, and a story of the sole proven member failed.
+**Cost.** A disputed heir may wait up to a minute for a lagging holder before it stops.
 
-**Test.** `tests/lab/simulator/test_disputed_heirs.py::test_two_standbys_that_agree_keep_the_run_against_a_trainers_flip`
+**Tests.** `tests/lab/simulator/test_disputed_heirs.py`, and `tests/worker/test_disputed_heirs.py` on real workers.

@@ -8,7 +8,7 @@ Subject: States. Rank 2. Fixed.
 
 **Cause.** Such a worker is a member, so the run did not end. It was left to that worker, whose own root then settled the dispute.
 
-**Fix.** A member whose copy is disputed, and to which the run is left, withdraws it after each update that it still has to apply. It then raises `NotReproducible`, and leaves the last step in a rescue file.
+**Fix.** A member whose copy is disputed, and to which the run is left, withdraws it after each update that it still has to apply. Unless [other holders settle the dispute](../disputed-heirs.md), it then raises `NotReproducible`, and leaves the last step in a rescue file.
 
 **Cost.** The run ends and must be restored, even if it was the departed trainer whose bit had flipped.
 

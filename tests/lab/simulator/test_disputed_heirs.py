@@ -3,11 +3,13 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
+    GUARDED,
     group,
+    is_clean,
     keeps_its_first_state,
     listen,
+    run_briskly_until,
     take_steps,
 )
 
@@ -41,31 +43,72 @@ def test_so_does_a_dropped_trainer_that_inherits_the_run(flips):
     assert left_to_a_laggard(world, "w1", 20.0, flips) == flips == heir.lane.dead
 
 
-def left_to_two_laggards(flipped, stable):
-    world = group("a")
+def left_to_two_laggards(flipped, stable, lags_s=(3.0, 3.0), **job):
+    world = group("a", **job)
     world.join(Host("h", stable=True), standby=True)
     world.join(Host("i", stable=stable), standby=True)
     take_steps(world, 8)
-    for name in "hi":
-        world.pause(name, 3.0, trainer_only=True)
+    for name, lag_s in zip("hi", lags_s, strict=True):
+        world.pause(name, lag_s, trainer_only=True)
     world.timeline.run(0.5)
-    world.workers[flipped].flip_in_apply()
+    for name in flipped:
+        world.workers[name].flip_in_apply()
     world.timeline.run(1.5)
     holders = world.workers["h"], world.workers["i"]
     world.leave("w0")
     return world, holders
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=Violation,
-    reason="journal/bugs/agreeing-standbys-stop-for-a-trainers-flip.md",
-)
+@pytest.mark.parametrize("job", [{}, {"hash_s": 0.25}, GUARDED])
+@pytest.mark.parametrize("lags_s", [(3.0, 3.0), (3.0, 12.0), (12.0, 3.0)])
 @pytest.mark.parametrize("stable", [True, False])
-def test_two_standbys_that_agree_keep_the_run_against_a_trainers_flip(stable):
-    world, holders = left_to_two_laggards("w0", stable)
+def test_two_standbys_that_agree_keep_the_run_against_a_trainers_flip(stable, lags_s, job):
+    world, holders = left_to_two_laggards(["w0"], stable, lags_s, **job)
     world.timeline.run(15)
     assert not any(each.lane.dead for each in holders)
     world.join(Host("new"))
     take_steps(world, 5)
     assert keeps_its_first_state(world) and len(world.live()) == 3
+
+
+@pytest.mark.parametrize("job", [{}, GUARDED])
+@pytest.mark.parametrize("lags_s", [(3.0, 3.0), (3.0, 12.0)])
+@pytest.mark.parametrize(("flipped", "stable"), [("h", True), ("h", False), ("i", True)])
+def test_a_flipped_standby_is_repaired_from_one_that_matched_the_log(flipped, stable, lags_s, job):
+    world, _ = left_to_two_laggards([flipped], stable, lags_s, **job)
+    said, laggard = listen(world), world.workers[flipped]
+    world.timeline.run(15)
+    world.join(Host("new"))
+    take_steps(world, 10)
+    assert is_clean(world) and laggard.life.pulls > 1 and not said("fails")
+
+
+def test_it_does_not_tie_with_one_that_has_begun_to_train():
+    world, (laggard, other) = left_to_two_laggards(["h"], True, (3.0, 3.0))
+    other.promote()
+    run_briskly_until(world, lambda: laggard.sidecar.node.context.disputes)
+    world.pause("h", 2.0, trainer_only=True)
+    world.timeline.run(10)
+    assert other.training and laggard.life.pulls > 1 and is_clean(world)
+
+
+def test_two_that_differ_from_the_log_and_from_each_other_stop():
+    world, holders = left_to_two_laggards(["w0"], True)
+    holders[1].flip_in_apply(1)
+    world.timeline.run(15)
+    assert all(each.lane.dead for each in holders)
+
+
+def test_a_disputed_heir_vouches_for_no_copy_while_it_waits():
+    world, (heir, _) = left_to_two_laggards(["h"], False, (3.0, 30.0))
+    world.timeline.run(5)
+    assert heir.sidecar.node.view.senior == "h" and heir.verified_step == heir.step
+    said, joiner = listen(world), world.join(Host("new"))
+    world.timeline.run(15)
+    assert joiner.verified_step is None and not said("copied a wrong step")
+
+
+def test_nor_does_it_wait_for_ever():
+    world, (heir, _) = left_to_two_laggards(["h"], False, (3.0, 1000.0))
+    world.timeline.run(70)
+    assert heir.lane.dead

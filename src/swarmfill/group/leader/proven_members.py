@@ -86,6 +86,7 @@ class ProvenMembers:
             audit_result = selection.audit_result if selection else None
             lost = bool(audit_result and name in (*audit_result.against, *audit_result.outvoted))
             lost |= not (fresh or root_report or self._unknown(name))
+            lost |= bool(root_report and root_report.disputes)
             return _Flaws(lost, False, not (root_report and root_report.proven), True, False)
         mask, misfit, proven = context.topology.mask(name), name in context.conduct.misfits, 0
         lost = name in context.conduct.dissenters and not round.collection.contributors & mask

@@ -7,6 +7,7 @@ any other, but a step waits for them only when its state is in doubt, and then n
 from __future__ import annotations
 
 import math
+from collections.abc import Collection
 
 from swarmfill.group.context import Context
 from swarmfill.group.events import RootReport
@@ -30,6 +31,7 @@ class RootCollector:
         self._lacking_at = -math.inf
         self._late: dict[str, RootReport] = {}
         """Nobody is waited for twice without having moved on."""
+        self._dismissed: dict[str, RootReport] = {}
 
     @property
     def opening(self) -> bool:
@@ -55,8 +57,15 @@ class RootCollector:
         if context.root_report:
             heard[context.me.name] = context.root_report
         return {
-            name: each for name, each in heard.items() if ranked or name not in context.view.ranked
+            name: each
+            for name, each in heard.items()
+            if (ranked or name not in context.view.ranked) and each != self._dismissed.get(name)
         }
+
+    def dismiss(self, names: Collection[str]) -> None:
+        """They are told to give their copies up, so the roots that they gave no longer count."""
+        heard = self.root_reports()
+        self._dismissed |= {name: heard[name] for name in names}
 
     def claims(self, ranked: bool = False) -> list[Claim]:
         return [
@@ -98,6 +107,11 @@ class RootCollector:
         ]
         names = [name for name in dict.fromkeys((*evicted, *learners)) if name not in heard]
         return names if self._waited_s() < _RETURN_S else []
+
+    def may_yet_help(self) -> bool:
+        """Somebody may bring an undisputed state, or a second vote for a disputed one."""
+        is_sound = any(not each.disputes for each in self.root_reports().values())
+        return bool(is_sound or self.unheard() or self.expected()) and self._waited_s() < _RETURN_S
 
     def _waited_s(self) -> float:
         """Starts the wait, if this round has not had one."""

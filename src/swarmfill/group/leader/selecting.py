@@ -83,6 +83,12 @@ def early_audit_result(view: View, claims: Sequence[Claim]) -> AuditResult | Non
     return _audit_result(view.step, finding) if agreed else None
 
 
+def seconded_result(step: int, claims: Sequence[Claim]) -> AuditResult | None:
+    """One that needs no gradients and no senior, since two have each computed its root."""
+    finding = roots.weigh(step, claims)
+    return _audit_result(step, finding) if len(finding.authors) > 1 else None
+
+
 def select(
     view: View,
     proven_ranks: int,

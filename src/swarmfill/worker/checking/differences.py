@@ -56,7 +56,7 @@ class Differences:
         if not (audit_result := self._due) or audit_result.step > step:
             return None
         self._due, wrong = None, (*audit_result.against, *audit_result.outvoted)
-        asks = audit_result.root is None or self._name in wrong
+        asks = (audit_result.root is None and not audit_result.settles) or self._name in wrong
         sends = rank is not None and rank < _SENDERS
         if audit_result.step < step or not (asks or sends):
             return None

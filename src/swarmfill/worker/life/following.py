@@ -51,6 +51,10 @@ class Following:
         yield from self.until(lambda: not self._life.news)
 
     def take(self, news: object) -> Flow[None]:
+        yield from self._take(news)
+        yield from self._await_settlement()
+
+    def _take(self, news: object) -> Flow[None]:
         life = self._life
         match news:
             case events.Stepped():
@@ -79,6 +83,11 @@ class Following:
                     raise verification.split(news.split)
                 if news.handover:
                     yield from self._hand_over(news, news.handover)
+            case events.AuditResult(step=step, settles=True):
+                if life.verification.disputes and life.name in news.against:
+                    raise verification.left_in_dispute(step)
+                if life.verification.disputes and life.name in news.outvoted:
+                    raise self._auditing.require_repair(step)
             case events.AuditResult(step=step, root=None):
                 if (yield from self._auditing.undo_flip(step)):
                     return
@@ -112,20 +121,34 @@ class Following:
                 )
             case effects.Promoted():
                 life.is_promoted = True
-        yield from self._refuse_disputed_run()
 
-    def _refuse_disputed_run(self) -> Flow[None]:
-        """A member stops if the run is left to its disputed copy, since it alone would audit that.
+    def _await_settlement(self) -> Flow[None]:
+        """A member that is left the run with a disputed copy must not be the one to audit that.
 
-        It first catches up, so that its rescue file has every step, and serves nobody meanwhile.
+        It first catches up, and serves nobody meanwhile. The leader then clears the copy, finds
+        another heir, or tells it to stop. One with a rank may have given its root with a gradient.
         """
         life = self._life
-        latest = life.latest_standing if life.is_verified and life.verification.disputes else None
-        if latest and latest.run == life.run and latest.member and latest.needed:
+        while latest := self._standing_as_disputed_heir:
             if life.backlog:
                 yield effects.Withdraw()
-            elif life.step >= latest.step:
+                return
+            if life.step < latest.step:
+                return
+            if latest.rank is not None:
                 raise verification.left_in_dispute(life.step)
+            while not life.news:
+                yield from self._auditing.answer_audit()
+                life.news += yield effects.Receive(None)
+            if not life.backlog:
+                yield from self._take(life.news.popleft())
+
+    @property
+    def _standing_as_disputed_heir(self) -> events.Standing | None:
+        life = self._life
+        latest = life.latest_standing if life.is_verified and life.verification.disputes else None
+        is_heir = latest and latest.run == life.run and latest.member and latest.needed
+        return latest if is_heir else None
 
     def _hand_over(self, standing: events.Standing, handover: events.Handover) -> Flow[None]:
         life = self._life
