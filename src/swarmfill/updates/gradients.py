@@ -31,9 +31,18 @@ Take = Callable[[int], memoryview]
 """Gives memory that the sidecar can read."""
 
 
-def require_room(update_bytes: int) -> None:
-    """Raises `ConfigError` if steps with so large a sum would not fit this worker's memory."""
-    needed_bytes, free_bytes = _COPIES * update_bytes, headroom.free_memory_bytes()
+def require_room(update_bytes: int, kept_bytes: int = 0) -> None:
+    """Raises `ConfigError` if steps with so large a sum would not fit this worker's memory.
+
+    `kept_bytes` is what streaming DiLoCo needs besides.
+    """
+    needed_bytes, free_bytes = _COPIES * update_bytes + kept_bytes, headroom.free_memory_bytes()
+    if kept_bytes >= events.STRIPED_BYTES and needed_bytes > free_bytes:
+        raise ConfigError(
+            f"The synced weights, the copy of them that a pause takes and the updates need about "
+            f"{needed_bytes:,} bytes more, and {free_bytes:,} are free. Nothing was trained. Give "
+            "the worker more memory."
+        )
     if update_bytes >= events.STRIPED_BYTES and needed_bytes > free_bytes:
         raise ConfigError(
             f"Updates of {update_bytes:,} bytes need about {needed_bytes:,} bytes of memory, and "

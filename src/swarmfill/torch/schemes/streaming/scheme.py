@@ -53,6 +53,7 @@ from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.names import accept_plain_names
+from swarmfill.updates.gradients import require_room
 from swarmfill.updates.quantized import top_code
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
@@ -231,6 +232,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return super()._join(config, on_progress)
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
+        require_room(self.update_bytes(), self._synced.room_bytes(founds=how is api.found))
         with self._landing.entering():
             return super()._enter(how, config, **options)
 
@@ -351,6 +353,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         idle = all(param.grad is None for param in inner.stepped.values())
         batch = self._borrower.in_hand
         carried = batch.mask if batch else 0
+        if self._synced.is_untrained:
+            self._begin_training()
         if used := self._step_inner(core, loss, self._group_is_idle):
             excuse = self._excuses.of_step(batch, inner.gradient_norm())
             step = Work(1, weight, int(inner.had_gradient()), excuse)
@@ -408,6 +412,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _new_sync_thread(self, core: api.Worker) -> StreamingSyncThread:
         dealer, self._synced.trainer = self._dealer, core.name
+        self._synced.is_untrained = core.report is not None
         self._synced.meet()
         return StreamingSyncThread(
             *(core, self.state.complete, self._synced, self._schedule),
@@ -547,15 +552,25 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._restart()
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
+        spare = None
         for part, shift in shifts.items():
             if shift is None:
-                self._reset(part)
+                spare = self._reset(part, spare)
             else:
                 self._live.add(part, shift)
                 self._synced.give_back(shift)
         for part in list(self._synced.missed):
-            self._live.add(part, self._synced.take_missed(part))
-            self._copied.add(part)
+            if self._synced.missed[part] is None:
+                spare = self._reset(part, spare)
+            else:
+                self._live.add(part, self._synced.take_missed(part))
+                self._copied.add(part)
+
+    def _begin_training(self) -> None:
+        """Overwrites the parts that a joiner has missed, before its first step goes into them."""
+        with self._synced.lock:
+            self._synced.is_untrained = False
+        self._shift({})
 
     def _catch_up(self) -> None:
         self._synced.meet()

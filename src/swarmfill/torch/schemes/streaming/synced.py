@@ -82,8 +82,11 @@ class Synced(OuterState):
         """By part, the ranges that the model holds in 16 bits, whatever the precision here."""
         self.trainer: str | None = None
         """This worker's name, while it trains."""
-        self.missed: dict[int, torch.Tensor] = {}
-        """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
+        self.missed: dict[int, torch.Tensor | None] = {}
+        """By part, the weights before the syncs that this worker missed, or None if it had no work
+        to keep. `lock` guards it too."""
+        self.is_untrained = False
+        """The trainer has joined and taken no step, so its live weights hold nothing to keep."""
         self.dropped: Collection[int] = ()
         """The syncs at which a trainer with no sampler drops its work, if it misses them."""
         self._offers: dict[int, Offer] = {}
@@ -93,6 +96,11 @@ class Synced(OuterState):
 
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
+
+    def room_bytes(self, founds: bool) -> int:
+        """The host memory that this will still take: `missed`, and its own unwritten pages."""
+        unwritten = 0 if self.syncs or not self.arrays else 1 if founds else 2
+        return (1 + unwritten) * sum(self.weights(at).nbytes for at in range(len(self.names)))
 
     def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
         """A copy of the part's weights, in huge pages, which take far less time to map."""
@@ -180,6 +188,7 @@ class Synced(OuterState):
         with self.lock:
             self.meet()
             moved, before = self._on_host(part, torch.float32), self.missed.pop(part)
+            assert before is not None
             pieces = (torch.split(each, _PIECE_VALUES) for each in (moved, before))
             for new, old in zip(*pieces, strict=True):
                 new.sub_(old)
@@ -254,7 +263,7 @@ class Synced(OuterState):
         offer = made if counted else None
         keeps = sync.number not in self.dropped
         if keeps and self.trainer and not counted and part not in self.missed:
-            self.missed[part] = self._on_host(part)
+            self.missed[part] = None if self.is_untrained else self._on_host(part)
         shift = offer.base if offer else None
         before = self._on_host(part) if offer and self.narrow[part] else None
         if not self.arrays:
