@@ -19,7 +19,7 @@ At first every such bit was refused, and an independent test, by a model, found 
 | Let joiners with `reuse_state` outvote the founder | They would undo the founder's intended changes, and most joiners restore nothing. |
 | Undo the bit | If the program did mean it, that is a silent wrong answer. |
 
-Integers, booleans and arrays under 256 bytes are left out, since programs do change them by one bit. A flip there, or of several bits in one slice, [still passes for the program's change](flip-passes-for-the-programs-change.md).
+Integers, booleans and arrays under 256 bytes are left out, since programs do change them by one bit. A flip there, or of several bits in one slice, still passes for the program's change, since [the rule for changes](../one-rule-for-changes.md) begins at `found`.
 
 **Cost.** One more pass over the state in `restore` and one in `found`, and 0.04% of its size in between. A program whose only edit of a slice is one such bit has to start twice, with a folder that lasts.
 

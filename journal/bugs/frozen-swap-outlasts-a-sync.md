@@ -1,11 +1,15 @@
-# Under streaming, a swap of frozen weights that outlasts a sync passes for a change
+# Under streaming, a swap of frozen weights that outlasted a sync passed for a change
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Fixed.
 
 **Found by** a model's reading, while it mended [swaps of frozen rows](swap-of-some-frozen-rows-is-not-seen.md).
 
-**How it shows.** Against the manual, every streaming worker puts other values into frozen weights for an evaluation, and the sync thread takes a step meanwhile. A checkpoint that is pulled after that step, and before the values are back, can hold them.
+**How it showed.** Against the manual, every streaming worker put other values into frozen weights for an evaluation, and the sync thread took a step meanwhile. A checkpoint that was pulled after that step, and before the values were back, could hold them.
 
-**Why no rule serves both.** A streaming program [may load new frozen weights](flip-passes-for-the-programs-change.md) at any time. Take one that does so, evaluates them and waits for its last checkpoint, and one that evaluates the same values and then puts the old ones back. Until it does, both make the same calls and have the same memory. The first one's checkpoint must hold the new values, so the second's does too.
+**Cause.** A streaming program was free to load new frozen weights at any time, so each step took whatever it found there for right.
 
-**Test.** `tests/known/test_adapter.py::test_frozen_rows_that_are_swapped_during_a_sync_are_seen`
+**Fix.** Under [the rule for changes](../one-rule-for-changes.md), frozen weights keep their seals until a declared block changes them. Other values are neither served nor saved, for however many steps they stay. If they are gone by the trainer's next `commit`, nothing else happens.
+
+**Cost.** A sync no longer hashes all the frozen weights, which it did to notice a swap.
+
+**Tests.** `tests/torch/test_editing.py::test_frozen_rows_that_are_swapped_during_a_sync_are_seen` and `test_a_swap_that_outlasts_syncs_reaches_no_checkpoint_and_costs_nothing`

@@ -8,7 +8,7 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, Sampler
-from swarmfill.torch import Replica, StreamingDiLoCo
+from swarmfill.torch import Replica
 from tests.torch import optimizers
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import lab as lab
@@ -31,27 +31,6 @@ def counts_of_samples(config):
             (-model(batch).mean()).backward()
             worker.commit(weight=len(batch))
     return bare.weight[0].tolist()
-
-
-@known("data-write-on-every-worker-is-not-refused", pytest.fail.Exception)
-def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
-    model, teacher = torch.nn.Linear(3, 1), torch.nn.Linear(3, 1)
-    replica = Replica(model, torch.optim.SGD(model.parameters()), extra={"teacher": teacher})
-    with replica.found(configs[0]) as worker, pytest.raises(NotReproducible):
-        for _ in range(20):
-            model(torch.ones(3)).backward()
-            worker.commit()
-            teacher.weight.data.lerp_(model.weight.data, 0.1)
-
-
-@known("frozen-swap-outlasts-a-sync")
-def test_frozen_rows_that_are_swapped_during_a_sync_are_seen():
-    (model := torch.nn.Linear(16, 16)).weight.requires_grad_(False)
-    state = StreamingDiLoCo(model, torch.optim.SGD([model.bias])).state
-    state.capture().watch()
-    model.weight.data[:2] = 0
-    capture = state.capture()
-    assert capture.swapped() or capture.watch()()
 
 
 @known("some-shortages-in-a-step-end-the-worker", MemoryError)

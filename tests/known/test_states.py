@@ -2,15 +2,12 @@
 
 import pytest
 
-from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
     at_rest,
-    flip,
     gaps_s,
     group,
-    keeps_its_first_state,
     listen,
     run_briskly_until,
     take_steps,
@@ -21,14 +18,6 @@ from tests.lab.simulator.swarms import Refill
 
 def known(reason, strict=True):
     return pytest.mark.xfail(reason=reason, raises=(AssertionError, Violation), strict=strict)
-
-
-@known("It looks like the program's own change.")
-def test_a_lone_worker_does_not_train_on_a_flipped_bit():
-    at_rest(world := group("a"))
-    flip(world, "w0")
-    world.timeline.run(5)
-    assert not any(each.training for each in world.live()) or keeps_its_first_state(world)
 
 
 @known("It waits for parts that later joiners are to fetch.", strict=False)
@@ -56,13 +45,3 @@ def test_a_flip_inside_apply_beside_a_hung_senior_stops_steps_for_under_three_se
     second.flip_in_apply()
     take_steps(world, 3)
     assert max(gaps_s(world, steps - 1)) < 3
-
-
-@known("It looks like the program's own change, which a joiner has to take.")
-def test_a_join_does_not_return_the_only_members_flip():
-    take_steps(world := group("a", step_s=5.0), 2)
-    at_rest(world)
-    flip(world, "w0")
-    joiner = world.join(Host("new"))
-    world.timeline.run(3)
-    assert not joiner.join_s or joiner.state != world.workers["w0"].state

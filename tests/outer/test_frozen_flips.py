@@ -1,4 +1,4 @@
-"""A bit flips in a streaming worker's frozen weights, which its program may change too."""
+"""A bit flips in a streaming worker's frozen weights, which its program can reach too."""
 
 import contextlib
 from pathlib import Path
@@ -68,7 +68,7 @@ def training(config, size, flips):
         trainer.run(worker, 3 * PARTS - worker.step)
         model.frozen.data[7] += flips
         if flips:
-            trainer.until(worker, lambda _: trainer.reloads or (size == 1 and worker.step > 30))
+            trainer.until(worker, lambda _: trainer.reloads)
             name_the_end(worker)
         finish(trainer, worker)
         went_on = True
@@ -77,10 +77,10 @@ def training(config, size, flips):
 
 @pytest.mark.parametrize(
     ("ends", "kept"),
-    [([(True, False)], []), ([(False, False), (False, True)], [1, 2]), ([(True, True)] * 3, [])],
+    [([(False, False)], [2]), ([(True, True)] * 2, []), ([(True, True)] * 3, [])],
     ids=["alone", "pair", "three"],
 )
-def test_it_is_voted_on_and_no_right_copy_is_lost(lab, ends, kept):  # noqa: F811
+def test_any_other_copy_repairs_it_and_a_lone_worker_stops(lab, ends, kept):  # noqa: F811
     configs = [lab.config(name, "" if name == "a" else "a") for name in "abc"[: len(ends)]]
     workers = [lab.start(1, training, each, len(ends), not each.neighbors) for each in configs]
     assert [lab.results(each)[0] for each in workers] == ends

@@ -24,9 +24,25 @@ def test_one_other_holder_repairs_a_state_that_has_changed():
     assert finding.firm and not finding.contested
 
 
-@pytest.mark.parametrize(("guarded", "root"), [(True, None), (False, b"y")])
-def test_only_an_unguarded_state_may_change_where_there_is_no_other_copy(guarded, root):
-    assert weigh(STEP, [changed("a", b"x", b"y", 0, guarded)]).root == root
+@pytest.mark.parametrize("guarded", [True, False])
+@pytest.mark.parametrize("names", ["a", "ab", "abc"])
+def test_a_changed_state_never_wins_however_many_have_it(names, guarded):
+    finding = weigh(STEP, [changed(name, b"x", b"y", at, guarded) for at, name in enumerate(names)])
+    assert finding.root is None and finding.undeclared is not guarded
+
+
+def test_trainers_that_have_changed_alike_stop_and_are_not_repaired():
+    claims = [changed("a", b"x", b"y", 0, False), changed("b", b"x", b"y", 1, False)]
+    finding = weigh(STEP, [*claims, changed("c", b"x", b"z", 2, False), computed("d", b"x", 3)])
+    assert (finding.root, finding.stopped, finding.repaired) == (b"x", ("a", "b"), ("c",))
+
+
+def test_an_idle_copy_gives_way_to_a_declared_edit_and_a_trainer_does_not():
+    editor, idle = computed("a", b"y", 0, unedited=b"x"), Claim("idle", b"x", True, member=True)
+    finding = weigh(STEP, [editor, idle])
+    assert (finding.root, finding.repaired, finding.stopped) == (b"y", ("idle",), ())
+    finding = weigh(STEP, [editor, idle, computed("b", b"x", 1)])
+    assert (finding.root, finding.repaired) == (b"x", ("a",))
 
 
 def test_a_state_that_was_computed_from_damage_has_no_vote():

@@ -26,9 +26,6 @@ class Memory:
         self.scanned += part_groups
         return {each: self.held[each] for each in part_groups}
 
-    def is_swapped(self):
-        return False
-
     def root(self, hashes):
         return b"root of " + hashes
 
@@ -98,17 +95,61 @@ def test_a_part_that_nothing_reads_is_scrubbed(sealed):
     assert seals.broken == {3}
 
 
-def test_what_the_program_may_change_is_sealed_anew_and_never_taken_for_damage():
+@pytest.fixture
+def lent():
+    """Its program can reach all but `a`."""
     seals, memory = Seals(own=["a"]), Memory()
     seals.bind(memory)
     seals.seal()
-    memory.held[0], memory.held[2] = b"another flag", b"merged"
-    memory.time_s = SCRUB_S
+    seals.is_lent = True
+    return seals, memory
+
+
+def test_plain_values_are_free_and_the_librarys_own_tensors_are_not(lent):
+    seals, memory = lent
+    memory.held[0] = b"another flag"
     seals.scrub()
-    assert seals.verify() and seals.check_shard(2, 0, b"merged")
+    assert seals.verify()
     memory.held[1] = b"flipped"
-    seals.seal(step=1)
-    assert seals.roots[2] == b"root of merged" and not seals.verify() and seals.broken == {1}
+    seals.seal()
+    assert seals.roots[0] == b"root of another flag" and not seals.verify() and seals.broken == {1}
+
+
+def test_a_swap_outlasts_steps_unserved_and_is_no_damage_once_it_is_undone(lent):
+    seals, memory = lent
+    memory.held[2] = b"merged"
+    for _ in range(3):
+        seals.seal()
+        seals.scrub()
+        assert seals.is_altered() and not seals.verify() and not seals.check_shard(2, 0, b"merged")
+    assert seals.roots[2] == b"root of b" and seals.unfit == {2}
+    memory.held[2] = b"b"
+    assert not seals.settle() and not seals.unfit and not seals.is_altered()
+
+
+@pytest.mark.parametrize(("groups", "broken"), [([2], {2}), ([2, 3], set())])
+def test_one_block_that_a_commit_finds_changed_is_damage_and_more_are_an_edit(lent, groups, broken):
+    seals, memory = lent
+    for each in groups:
+        memory.held[each] = b"other"
+    seals.scrub()
+    assert seals.settle().keys() == {*groups} - broken and seals.broken == broken
+
+
+def test_with_no_program_running_any_change_is_damage_at_once(lent):
+    seals, memory = lent
+    seals.is_lent, memory.held[2] = False, b"flipped"
+    seals.scrub()
+    assert seals.broken == {2}
+
+
+def test_a_declared_edit_is_right_at_once_and_has_its_root_from_the_next_step(lent):
+    seals, memory = lent
+    memory.held[2] = b"merged"
+    seals.edit()
+    assert seals.verify() and seals.roots[2] == b"root of b" and not seals.attested_roots()
+    assert seals.seal() == {2: b"root of b"} and seals.attested_roots()[2] == b"root of merged"
+    assert not seals.seal()
 
 
 def test_a_pass_may_check_only_the_blocks_that_it_reads(sealed):

@@ -30,7 +30,7 @@ class Stalled:
     def __init__(self, folder, pool):
         self.state, self.back, self.damage = new_state(), threading.Event(), None
         credentials = Credentials.load(throwaway_run(folder / "keys", "a")["a"])
-        self.saver = Saver(credentials, "step", lambda: b"r" * 16, require_sound=self._check)
+        self.saver = Saver(credentials, "step", lambda: b"r" * 16, changed_in=self._check)
         self.saver.publish(7, Tree(self.state).capture())
         self._pool, self._began = pool, threading.Event()
         self._saved = pool.submit(
@@ -42,7 +42,7 @@ class Stalled:
         self._began.set()
         self.back.wait()
 
-    def _check(self):
+    def _check(self, *_):
         if self.damage:
             raise self.damage
 

@@ -13,7 +13,7 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
 from tests.worker.flipping import Run, run  # noqa: F401
-from tests.worker.rescue_files import rescue_files
+from tests.worker.rescue_files import accepted, is_marked, rescue_files
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -60,17 +60,18 @@ def test_a_sole_trainer_stops_with_its_change_and_its_standby_goes_on(run, folde
     with pytest.raises(swarmfill.NotReproducible, match="changed outside `apply` at step"):
         trainer.result()
     run.wait(lambda: len(run.commits["b"]) > 3)
-    assert (run.states["b"]["w"] == 0.5).all() and rescued(folder)[-1] == 1
+    (marked,) = (each for each in rescue_files(folder) if is_marked(each))
+    swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, accepted(marked))
+    assert (run.states["b"]["w"] == 0.5).all() and (state["w"] != 0.5).sum() == 1
 
 
-def test_a_lone_worker_may_change_its_state_and_is_told_once(run, monkeypatch, caplog):  # noqa: F811
-    monkeypatch.setattr(Run, "gradient", lambda *_: np.zeros(1000, np.float32))
+def test_a_lone_worker_puts_one_bit_back_and_stops_with_a_sound_file(run, folder):  # noqa: F811
     run.start("a", swarmfill.found)
-    for _ in range(3):
-        take_steps(run, "a", 5)
-        run.flips.add("a")
     take_steps(run, "a", 5)
-    assert caplog.text.count("changed outside `apply`") == 1 and run.states["a"]["w"][5] != 0.5
+    run.flips.add("a")
+    with pytest.raises(swarmfill.NotReproducible, match=r"One bit .* in 'w'.* put back"):
+        run.jobs.pop().result()
+    assert (run.states["a"]["w"] == 0.5).all() and rescued(folder) == [0]
 
 
 def test_a_pair_whose_applies_differ_stops_and_both_copies_are_kept(run, folder):  # noqa: F811

@@ -461,6 +461,8 @@ class Inquire(Message, frozen=True):
     """The address that it came from, if the sender only passes it on."""
     extra: bool = False
     """It is not this proven member's turn, so it answers only if it has a root to give."""
+    seal: bool = False
+    """As in `AskSecond`."""
 
 
 class Attest(Message, frozen=True):
@@ -469,6 +471,7 @@ class Attest(Message, frozen=True):
     step: Count
     root: Digest
     asker: Text = ""
+    seal: bool = False
 
 
 class Moved(Message, frozen=True):

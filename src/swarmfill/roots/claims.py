@@ -29,13 +29,15 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     sealed: bool = False
     """It hashed this step just after its own `apply`, and so before anybody could copy it."""
     changed: bool = False
-    """The state has changed with no update, at this step or at an earlier one."""
+    """A tensor has changed with no update and in no declared block, at this step or before."""
     seal: Root = b""
     """If it `changed` at this step, the root that it had before."""
     guarded: bool = False
-    """No program can have made such a change, so it is damage."""
+    """No program can have made such a change, so it is a fault's."""
     idle: bool = False
     """Its `apply` has matched on an update with no gradient, and has been given no other kind."""
+    unedited: Root = b""
+    """If a declared block has changed the state at this step, the root that it would have had."""
 
     @classmethod
     def of_copy(cls, step: int, donor: str = "") -> Lineage:

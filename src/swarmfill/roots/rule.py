@@ -2,8 +2,9 @@
 
 The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journal/logged-roots.md.
 
-1. A worker whose state has changed with no update knows that itself. It votes with the root that it
-   computed, and is repaired from any other holder of that root.
+1. Tensors change only in `apply` or in a declared block. A worker that finds any other change knows
+   that itself, and that state never wins. It votes with the root that it computed, and is repaired
+   from any other holder of that root.
 2. Only a computed root votes. A copy adds nothing to its donor, and a worker whose `apply` has
    never matched has no say against one whose has.
 3. Two independent votes outvote one, since separate flips do not agree. Two roots with two
@@ -15,6 +16,7 @@ The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journa
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -43,10 +45,8 @@ class Finding(NamedTuple):
     """Another root has been computed, or may have been."""
     opposed: bool = False
     """Another root has been computed by a worker who has a say."""
-    damaged: bool = False
-    """The root comes from a state that had changed, and stands only for want of a better one."""
-    restless: bool = False
-    """The only trainer is stopped, because its state has changed outside `apply`."""
+    undeclared: bool = False
+    """Some trainers must stop because their programs may have changed their states."""
 
     @property
     def firm(self) -> bool:
@@ -74,8 +74,8 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
     """`logged` is the root that the log holds for this very step, if it holds one."""
     if logged:
         claims = [each if each.root == logged else _left(each, logged) for each in claims]
-    elif _moved_together(step, claims):
-        return _count(step, claims)
+    outdated = _outdated(claims)
+    claims = [each for each in claims if each.name not in outdated]
     changed = [each for each in claims if each.lineage.changed]
     stale = [each for each in claims if _copied_a_change(step, each, claims)]
     damaged = {each.root for each in (*changed, *stale)}
@@ -83,23 +83,19 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
     seals = [each._replace(root=each.lineage.seal) for each in changed if each.lineage.seal]
     finding = _count(step, [*sound, *seals])
     holders = tuple(each for each in sound if each.root == finding.root)
+    editors = _editors(claims, holders)
     if changed and not holders:
-        # Nobody could repair them. A worker with no other copy may change its state as it likes.
-        free = {each.root for each in changed if not each.lineage.guarded}
-        kept = [each for each in claims if each.root in free or each.root not in damaged]
-        finding = _count(step, kept) if free else Finding(None)
-        return finding._replace(contested=True, damaged=True)
+        return Finding(None, contested=True, undeclared=bool(editors))
     # Such a copy shows that its donor has changed since it gave its root.
     finding = finding._replace(contested=finding.contested or bool(stale))
     if finding.root is None:
         return finding
     lost = [each.name for each in claims if each.root in damaged]
-    stopped = [name for name in finding.stopped if name not in lost]
-    if trainer := _sole_trainer(changed, claims, holders):
-        stopped.append(trainer)
-    repaired = (name for name in dict.fromkeys((*finding.repaired, *lost)) if name not in stopped)
+    stopped = (*(name for name in finding.stopped if name not in lost), *editors)
+    wrong = dict.fromkeys((*finding.repaired, *lost, *outdated))
+    repaired = tuple(name for name in wrong if name not in stopped)
     return finding._replace(
-        holders=holders, repaired=tuple(repaired), stopped=tuple(stopped), restless=bool(trainer)
+        holders=holders, repaired=repaired, stopped=stopped, undeclared=bool(editors)
     )
 
 
@@ -107,10 +103,12 @@ def _left(claim: Claim, logged: bytes) -> Claim:
     return claim._replace(lineage=replace(claim.lineage, changed=True, seal=logged, guarded=True))
 
 
-def _moved_together(step: int, claims: Sequence[Claim]) -> bool:
-    """Whether two workers changed to the same new root, which shows that the program did it."""
-    new = {each.root for each in claims if each.lineage.changed and not each.lineage.guarded}
-    return any(len(_candidate(step, root, claims).authors) > 1 for root in new)
+def _outdated(claims: Sequence[Claim]) -> list[str]:
+    """The idle copies of a state that all of its trainers have edited in a declared block."""
+    trainers = [each for each in claims if each.trains]
+    left = {each.lineage.unedited for each in trainers if not each.lineage.changed}
+    left -= {b"", *(each.root for each in trainers)}
+    return [each.name for each in claims if each.root in left]
 
 
 def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
@@ -121,16 +119,16 @@ def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
     return any(claim.root != (each.lineage.seal or each.root) for each in donors)
 
 
-def _sole_trainer(
-    changed: Sequence[Claim], claims: Sequence[Claim], holders: Sequence[Claim]
-) -> str:
-    """The only trainer, if its state changed and it must stop. Its program may have made the
-    change, and one idle copy cannot show that it did not."""
+def _editors(claims: Sequence[Claim], holders: Sequence[Claim]) -> list[str]:
+    """The changed trainers that must stop, since a repair might undo what their program meant.
+
+    Separate flips do not agree, and one idle copy cannot speak for the only trainer's program.
+    """
     trainers = [each for each in claims if each.trains]
-    if len(trainers) != 1 or len(holders) != 1 or trainers[0] not in changed:
-        return ""
-    lineage = trainers[0].lineage
-    return trainers[0].name if lineage.seal and not lineage.guarded else ""
+    lent = [each for each in trainers if each.lineage.seal and not each.lineage.guarded]
+    alike = Counter(each.root for each in lent)
+    is_alone = len(trainers) == 1 >= len(holders)
+    return [each.name for each in lent if is_alone or alike[each.root] > 1]
 
 
 def _count(step: int, votes: Sequence[Claim]) -> Finding:

@@ -1,12 +1,11 @@
 """A worker's check of its own parts: each is hashed when it is written, and again when it is used.
 
-Only `apply` may write such a state, so a part that no longer has its seal's root is damaged, and no
-other worker has to be asked.
+Only `apply` and a declared block may write such a state, so a part that no longer has its seal's
+root is damaged, and no other worker has to be asked.
 """
 
 from __future__ import annotations
 
-import itertools
 import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
@@ -16,9 +15,9 @@ COMMON = 0
 SCRUB_S = 60.0
 """A part group that nothing has read for so long is checked anyway."""
 _SCRUB_SHARE = 0.02
+_SAVED_UP_S = 1.0
+"""A scrub makes up for at most so much time without one."""
 _HASH_BYTES = 16
-_TURN_BLOCKS = 512
-"""Of the part groups that the program may change, so many blocks are hashed in an average step."""
 
 
 class Source(Protocol):
@@ -33,9 +32,6 @@ class Source(Protocol):
     def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
         """Their hashes, from the memory as it is now."""
 
-    def is_swapped(self) -> bool:
-        """The program has put other values into the state for a while."""
-
     def root(self, hashes: bytes) -> bytes: ...
     def known(self, part_group: int) -> bytes | None:
         """The hashes by which a pull has verified it, if nothing has written it since."""
@@ -44,22 +40,27 @@ class Source(Protocol):
 class Seals:
     """A state whose own passes hash what they read and write reports that here, and is `fused`.
 
-    `own` names the tensors that only the library writes, if they are not all. The program may
-    change any other, such as a frozen weight, and the plain values. Those are never taken for
-    damaged. They are sealed anew in turn, at the same steps everywhere, and are voted on.
+    `own` names the tensors that no program can reach, if they are not all. The plain values are
+    then free, and are only voted on. The other tensors, such as frozen weights, are exposed. While
+    the state `is_lent`, the program may put other values in those and take them out again. So one
+    that differs is only `altered`, until the program has committed with it: see `settle`.
     """
 
     def __init__(self, fused: bool = False, own: Collection[str] | None = None) -> None:
         self.fused, self._own = fused, own
-        self._free: frozenset[int] = frozenset()
-        """The part groups that hold none of `own`."""
+        self.is_lent = False
+        self.exposed: frozenset[int] = frozenset()
+        """The part groups that the program can reach."""
+        self._altered: set[int] = set()
+        self._edited: set[int] = set()
+        """A declared block has changed them, and the next step will have their new roots."""
         self._lock = threading.RLock()
         self._source: Source | None = None
         self._roots: dict[int, bytes] = {}
         """It is empty while the state is being loaded."""
         self._hashes: dict[int, bytes] = {}
         self._checked_at: dict[int, float] = {}
-        self._scrub_at = 0.0
+        self._scrub_at = self._patrol_at = 0.0
         self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
         self._void: set[int] = set()
@@ -103,6 +104,31 @@ class Seals:
         """Unlike `broken`, it holds all through a repair, and after one that has failed."""
         return bool(self._broken) or self._unrepaired
 
+    def is_altered(self) -> bool:
+        """Whether other values that were found in the exposed part groups are still there."""
+        with self._lock:
+            altered = sorted(self._altered - self._broken) if self.is_lent else ()
+            return not all(self.verify([each]) for each in altered)
+
+    def settle(self) -> dict[int, bytes]:
+        """The program commits, so what is still altered is no passing swap.
+
+        A fault spoils one block, which becomes damage, and is repaired. More than one are the
+        program's doing, which no repair may undo in silence. It returns those part groups' hashes.
+        """
+        if not self._altered:  # No lock is needed, so a commit waits for no scrub.
+            return {}
+        with self._lock:
+            if not (self._source and self.is_altered()):
+                return {}
+            found = self._source.scan(sorted(self.exposed - self._broken))
+            found = {n: each for n, each in found.items() if each != self._hashes[n]}
+            if sum(len(differing_blocks(self._hashes[n], each)) for n, each in found.items()) > 1:
+                return found
+            self._broken.update(found)
+            self._altered.clear()
+            return {}
+
     # For the worker.
 
     def owns(self, tensor: str) -> bool:
@@ -113,6 +139,11 @@ class Seals:
     def broken(self) -> frozenset[int]:
         """They stay so until they are replaced or loaded, whatever is applied to them."""
         return frozenset(self._broken)
+
+    @property
+    def unfit(self) -> frozenset[int]:
+        """The part groups that must not be served or saved as they are."""
+        return frozenset(self._broken | self._altered)
 
     def damage(self) -> dict[int, bytes]:
         """The root that each broken part group should have, or nothing if this worker cannot
@@ -129,6 +160,7 @@ class Seals:
                 self._roots[part_group], self._hashes[part_group] = root, hashes
                 self._checked_at[part_group] = source.now()
                 self._broken.discard(part_group)
+                self._altered.discard(part_group)
                 self._void.discard(part_group)
 
     @property
@@ -154,6 +186,7 @@ class Seals:
             self._unrepaired = self.damaged
             self._roots, self._hashes, self._checked_at = {}, {}, {}
             self._written, self._broken, self._void = {}, set(), set()
+            self._altered, self._edited = set(), set()
 
     def set_aside(self) -> Callable[[], None]:
         """Goes with a copy of the state. Gives what to call once that copy has been put back, since
@@ -161,17 +194,33 @@ class Seals:
         with self._lock:
             sealed = dict(self._roots), dict(self._hashes), dict(self._checked_at)
             broken, void, unrepaired = set(self._broken), set(self._void), self._unrepaired
+            edited = set(self._edited)
 
         def put_back() -> None:
             with self._lock:
                 self._roots, self._hashes, self._checked_at = sealed
                 self._written, self._broken, self._unrepaired = {}, broken, unrepaired
-                self._void = void
+                self._void, self._edited = void, edited
 
         return put_back
 
-    def seal(self, touched: Collection[int] = (), step: int = 0) -> None:
+    def edit(self) -> None:
+        """Takes what a declared block has left in the exposed part groups for right.
+
+        The log may hold this step's roots already, so they stay until the next.
+        """
+        with self._lock:
+            assert self._source
+            for part_group, hashes in self._source.scan(sorted(self.exposed)).items():
+                if hashes != self._hashes[part_group]:
+                    self._hashes[part_group] = hashes
+                    self._edited.add(part_group)
+            self._altered.clear()
+
+    def seal(self, touched: Collection[int] = ()) -> dict[int, bytes]:
         """After an `apply` that may have written these. After a load it seals every part group.
+
+        Returns the former roots of those that were edited since the last step.
 
         A `fused` state has checked only what it `wrote`, so the others keep their seals.
         """
@@ -184,71 +233,83 @@ class Seals:
                 touched = range(source.part_groups())
                 hashes = {n: known for n in touched if n != COMMON and (known := source.known(n))}
                 if self._own is not None:
-                    self._free = frozenset(touched) - {source.home(name)[0] for name in self._own}
-            elif (due := self._due(step)) and not source.is_swapped():
-                found = source.scan(due)
-                hashes |= {} if source.is_swapped() else found
+                    unreachable = {COMMON, *(source.home(name)[0] for name in self._own)}
+                    self.exposed = frozenset(touched) - unreachable
+            unedited, self._edited = {n: self._roots[n] for n in self._edited}, set()
+            self._roots |= {n: source.root(self._hashes[n]) for n in unedited}
             hashes |= source.scan([n for n in sorted({COMMON, *touched}) if n not in hashes])
             for part_group, each in hashes.items():
                 self._roots[part_group], self._hashes[part_group] = source.root(each), each
                 self._checked_at[part_group] = source.now()
             self._void |= self.broken & hashes.keys()
             self._unrepaired = False
+            return unedited
 
-    def verify(self, part_groups: Iterable[int] | None = None, wary: bool = False) -> bool:
-        """Hashes these, or all of them, and says whether they are as they were sealed.
-
-        If `wary`, or if it is asked about all, it reads nothing while other values are swapped in.
-        """
+    def verify(self, part_groups: Iterable[int] | None = None) -> bool:
+        """Hashes these, or all of them, and says whether they are as they were sealed."""
         with self._lock:
             if not (self._source and self._roots):
                 return not self._unrepaired
             wanted = sorted(self._roots if part_groups is None else {*part_groups})
-            sealed = [n for n in wanted if n not in self._written and n not in self._free]
-            source, wary = self._source, part_groups is None or wary
-            found = {} if wary and source.is_swapped() else source.scan(sealed)
-            for part_group, hashes in () if wary and source.is_swapped() else found.items():
-                self._compare(source, part_group, hashes)
-            return self._broken.isdisjoint(wanted)
+            sealed = [n for n in wanted if n not in self._written and not self._is_free(n)]
+            for part_group, hashes in self._source.scan(sealed).items():
+                self._compare(self._source, part_group, hashes)
+            return self.unfit.isdisjoint(wanted)
 
     def attested_roots(self) -> dict[int, bytes]:
-        """The roots, if the program's part groups still have them. `verify` reads only the
-        others."""
+        """The roots, unless an edit has outdated them."""
         with self._lock:
-            found = self._source.scan(sorted(self._free)) if self._source and self._roots else {}
-            return self.roots if all(self._hashes[n] == each for n, each in found.items()) else {}
+            return {} if self._edited else self.roots
 
     def scrub(self) -> None:
-        """Checks the common part group, and at times the one that has gone unchecked for
-        longest."""
+        """Checks the common part group, some exposed ones, and at times the stalest other."""
         with self._lock:
             if not ((source := self._source) and self._roots):
                 return
             self.verify([COMMON])
-            own = self._checked_at.keys() - self._free
+            own = self._checked_at.keys() - self.exposed
             began, stalest = source.now(), min(own, key=self._checked_at.__getitem__)
             if began >= max(self._scrub_at, self._checked_at[stalest] + SCRUB_S):
-                self.verify([stalest], wary=True)
+                self.verify([stalest])
                 self._scrub_at = began + (source.now() - began) / _SCRUB_SHARE
+            self._patrol(source)
+
+    def _patrol(self, source: Source) -> None:
+        """Every forward pass reads the exposed ones, so they get their share of time at any age."""
+        self._patrol_at = max(self._patrol_at, source.now() - _SAVED_UP_S)
+        for part_group in sorted(self.exposed, key=self._checked_at.__getitem__):
+            if (began := source.now()) < self._patrol_at:
+                break
+            self.verify([part_group])
+            self._patrol_at += (source.now() - began) / _SCRUB_SHARE
 
     def check_shard(self, part_group: int, block: int, hashes: bytes) -> bool:
         """Whether a donor's copy, which begins at that block of the part group, is as it was
         sealed."""
         # No lock is needed, since nothing writes the part group.
-        sealed = None if part_group in self._free else self._hashes.get(part_group)
+        sealed = None if self._is_free(part_group) else self._hashes.get(part_group)
         if sealed is not None and not sealed.startswith(hashes, _HASH_BYTES * block):
-            self._broken.add(part_group)
+            self._note_change(part_group)
+            return False
         return part_group not in self._broken
 
-    def _due(self, step: int) -> list[int]:
-        """The program's part groups whose turn it is. That depends only on sizes and the step."""
-        free = sorted(self._free - {COMMON})
-        sizes = (len(self._hashes[part_group]) // _HASH_BYTES for part_group in free)
-        *starts, end = itertools.accumulate(sizes, initial=0)
-        turn = step % (end // _TURN_BLOCKS + 1)
-        return [n for n, start in zip(free, starts, strict=True) if start // _TURN_BLOCKS == turn]
+    def _is_free(self, part_group: int) -> bool:
+        return part_group == COMMON and self._own is not None
 
     def _compare(self, source: Source, part_group: int, hashes: bytes) -> None:
         self._checked_at[part_group] = source.now()
-        if hashes != self._hashes[part_group]:
-            self._broken.add(part_group)
+        if hashes == self._hashes[part_group]:
+            self._altered.discard(part_group)
+        else:
+            self._note_change(part_group)
+
+    def _note_change(self, part_group: int) -> None:
+        may_pass = self.is_lent and part_group in self.exposed
+        (self._altered if may_pass else self._broken).add(part_group)
+
+
+def differing_blocks(before: bytes, after: bytes) -> list[int]:
+    """Given the hashes of the blocks, end to end."""
+    starts = range(0, max(len(before), len(after)), _HASH_BYTES)
+    pairs = ((before[at : at + _HASH_BYTES], after[at : at + _HASH_BYTES]) for at in starts)
+    return [block for block, (old, new) in enumerate(pairs) if old != new]

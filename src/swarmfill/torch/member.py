@@ -18,7 +18,7 @@ import torch
 
 from swarmfill import shortage
 from swarmfill.data.sampler import Batch, Sampler
-from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
+from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
 from swarmfill.outer import last_word
 from swarmfill.torch.data.loader import Loader, Seen, Unreadable
@@ -156,6 +156,9 @@ class Training(ABC):
         """Spans the life of a `Worker`."""
         yield
 
+    @abstractmethod
+    def editing(self, core: api.Worker, undo: bool) -> contextlib.AbstractContextManager[None]: ...
+
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         return core.save(path)
 
@@ -184,7 +187,7 @@ class Worker:
         self._training, self.core = training, core
         handled.note_beginning()
         core.controls.adapt(lambda: filter(None, [training.sampler]))
-        self._closed = False
+        self._closed = self._is_editing = False
         self._commits = 0
         self._seen = Seen()
         self._dealt_for: object = None
@@ -223,6 +226,30 @@ class Worker:
             except GaveUp:
                 self._gave_up = True
                 return Commit(self.step, None, (), False)
+
+    @contextlib.contextmanager
+    def editing(self, undo: bool = False) -> Iterator[None]:
+        """A block in which the program may change the replicated state, between two commits.
+
+        Every worker must make the same change at the same step. With `undo`, the model's
+        parameters and buffers are put back afterwards, so any worker may do as it likes with them.
+        """
+        self._require_free()
+        self._is_editing = True
+        try:
+            with self._training.editing(self.core, undo):
+                yield
+        except NotReproducible:
+            self.close()
+            raise
+        finally:
+            self._is_editing = False
+
+    def _require_free(self) -> None:
+        if self._closed:
+            raise WorkerClosed("This worker has left the group. Join again.")
+        if self._is_editing:
+            raise ValueError("Leave the `editing` block first. Nothing was changed.")
 
     def ready(self) -> None:
         """Waits until this worker's next gradient will count. The group then waits for that one.
@@ -294,8 +321,7 @@ class Worker:
 
     @contextlib.contextmanager
     def _committing(self) -> Iterator[None]:
-        if self._closed:
-            raise WorkerClosed("This worker has left the group. Join again.")
+        self._require_free()
         try:
             if self._gave_up:
                 raise GaveUp

@@ -162,6 +162,7 @@ class Worker(_Peer):
         save. `used` is then None. A further call waits on for that gradient, and drops its own.
         """
         life, pulls = self._engine.life, self._engine.life.pulls
+        self.controls.require_no_block()
         if self._engine.paused:
             return self._resume()
         if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
@@ -207,6 +208,7 @@ class Worker(_Peer):
         if neither the state nor this worker's rank changed. Otherwise, ask the state's `Sampler`,
         if it has one, for a new batch, or the next gradient is left out.
         """
+        self.controls.require_no_block()
         if result := self._poll():
             self._polled = [(each, each.reads) for each in _samplers_in(self._state) if each.reads]
             self._review_rescue()
@@ -221,6 +223,14 @@ class Worker(_Peer):
         reloaded = self._engine.life.pulls > pulls
         changed = reloaded or (self.step, self.rank, self.size) != before
         return Commit(self.step, False, (), reloaded) if changed else None
+
+    def editing(self) -> contextlib.AbstractContextManager[None]:
+        """A block in which the program may change the state's arrays, between two commits.
+
+        Nothing is served or saved meanwhile. Every worker must make the same change at the same
+        step, or put the same bytes back. Standbys and joiners then pull the state again.
+        """
+        return self.controls.editing()
 
     def statistics(self) -> Statistics:
         return self._engine.statistics()

@@ -7,7 +7,7 @@ the adapter says when its trainer waits, trains on or ends.
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
@@ -29,6 +29,7 @@ class Controls:
         self._engine = engine
         self.is_adapted = False
         """An adapter times the commits and reviews the rescue file, on its trainer's thread."""
+        self._is_editing = False
 
     def adapt(self, samplers: Callable[[], Iterable[Sampler]]) -> None:
         """Leaves those two to the caller. `samplers` are those that assign its batches."""
@@ -137,6 +138,33 @@ class Controls:
     def serving_paused(self) -> AbstractContextManager[None]:
         """For a trainer that puts other values in the state, and then puts the same ones back."""
         return self._engine.serving_paused()
+
+    @contextlib.contextmanager
+    def editing(self, seals: bool = True) -> Iterator[None]:
+        """A declared block. Unless it `seals`, the caller puts the same values back."""
+        engine, life = self._engine, self._engine.life
+        self.require_no_block()
+        seals &= not engine.paused  # The waiting commit goes on from the state that it left.
+        if seals:
+            engine.run(life.begin_edit())
+        paused = contextlib.ExitStack()
+        paused.enter_context(engine.serving_paused())
+        self._is_editing = True
+        try:
+            yield
+            if seals and not engine.closed:
+                engine.run(life.end_edit())
+        finally:
+            self._is_editing = False
+            paused.close()  # After an error too, or no rescue file could be written.
+
+    def require_no_block(self) -> None:
+        if self._is_editing:
+            raise ValueError("Leave the `editing` block first. Nothing was changed.")
+
+    def require_unedited(self) -> None:
+        """For a trainer that commits beside its sync thread, and so has ended any swap."""
+        self._engine.require_unedited()
 
     def note_seeded(self) -> None:
         """A standby's load is complete, so a later change of its seeded state is the program's."""

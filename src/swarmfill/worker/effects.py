@@ -208,6 +208,25 @@ class Seal:
     """If true, only a guarded state is sealed, and the result for any other is None."""
     known: bytes = b""
     """The root that has just verified a load. It seals a state that is not guarded."""
+    edited: bool = False
+    """It is a declared block that has written the state."""
+
+
+@dataclass(frozen=True)
+class Compare:
+    """Says how a state that is not guarded has gone from `seal` to `root`. Returns `Change`, or
+    None if that is not known."""
+
+    seal: bytes
+    root: bytes
+
+
+@dataclass(frozen=True)
+class Change:
+    seal: bytes
+    """The root of the sealed tensors with the present plain values."""
+    tensors: tuple[str, ...]
+    """The names of those that lie in a block that has changed."""
 
 
 @dataclass(frozen=True)
@@ -238,6 +257,8 @@ class Sealed:
     parts: dict[int, bytes] = field(default_factory=dict)
     """Empty unless the state is guarded: it says what each update writes, and nothing else may."""
     damage: tuple[Damage, ...] = ()
+    unedited: bytes = b""
+    """The root that a guarded state would have without the last step's declared edits."""
 
 
 @dataclass(frozen=True)
@@ -289,6 +310,7 @@ Effect = (
     | Hash
     | Seal
     | Inspect
+    | Compare
     | UndoFlip
     | Cost
     | Witness

@@ -30,5 +30,5 @@ def test_a_flip_before_any_copy_is_not_trained_on():
     flip(world, "w0")
     world.join(Host("w1"), ["w0"])
     world.timeline.run(90)
-    assert "w0" in said("had changed")
-    assert not any(any(run.payloads.values()) for run in world.checker.runs.values())
+    assert said("puts a flipped bit back") == ["w0"] and keeps_its_first_state(world)
+    assert not any(each.corrupt for each in world.live())

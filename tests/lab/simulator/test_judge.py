@@ -24,9 +24,7 @@ from tests.lab.simulator.staging import (
 def test_a_wrong_copy_that_a_second_flip_makes_right_is_repaired_like_any_change():
     world = group("a", step_s=1.5)
     at_rest(world)
-    flip(world, "w0")  # The run accepts it, and the founder no longer checks itself.
-    at_rest(world)
-    flip(world, "w0")
+    flip_in_apply(world, "w0")  # Nobody can contradict it, so the run will go on from it.
     joiner = world.join(Host("w1"))
     run_briskly_until(world, lambda: joiner.sidecar.donor.held)
     flip(world, "w1")

@@ -329,16 +329,15 @@ def test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby(ma
     assert spare.training and keeps_its_first_state(world) and not world.checker.truth.excuses
 
 
-def test_a_lone_worker_that_changes_its_state_outside_apply_is_not_undone_by_a_standby():
+def test_a_lone_worker_that_changes_its_state_outside_apply_stops_and_keeps_the_change():
     world = group("a", step_s=1.5)
-    for step in range(6):
-        if step == 2:
-            world.join(Host("spare"), standby=True)
-        next_step(world)
-        world.timeline.run(0.1)
-        flip(world, "w0")
-        world.timeline.run(0.5)
-    assert world.workers["w0"].training and not world.workers["w0"].life.pulls
+    next_step(world)
+    world.timeline.run(0.1)
+    world.fault("w0", "changes its state")
+    (trainer := world.workers["w0"]).flip_bit(mask=0xFF)
+    changed, step, said = trainer.state, trainer.step, listen(world)
+    world.timeline.run(5)
+    assert said("with no update") == ["w0"] and (trainer.step, trainer.state) == (step, changed)
 
 
 @pytest.mark.parametrize("job", [{}, {"part_bytes": (1 << 18,) * 3}], ids=["whole", "in parts"])

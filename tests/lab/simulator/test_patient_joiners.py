@@ -52,9 +52,9 @@ def test_but_not_for_ever():
     assert joiner.lane.dead
 
 
-def test_it_waits_while_the_group_cannot_tell_whether_a_changed_state_stands():
+def test_it_waits_while_the_group_waits_for_the_only_sound_copy():
     take_steps(world := group("aa"), 5)
-    world.kill("w1", silent=True)
+    world.pause("w1", 60)
     world.timeline.run(5)
     at_rest(world)
     flip(world, "w0")

@@ -273,6 +273,7 @@ def bit_flips_in_a_member():
     world.fault("w1", "has a bit flipped")
     world.workers["w1"].flip_bit()
     world.settle()
+    assert not world.checker.truth.excuses
 
 
 def rootless(reduction, rank, contribution, *rest, of=Sum.of):

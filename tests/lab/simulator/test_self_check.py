@@ -17,6 +17,7 @@ from swarmfill.lab.simulator.violation import Violation
 from swarmfill.roots import Lineage, Seals, rule
 from swarmfill.worker.checking.self_check import SelfCheck
 from swarmfill.worker.life.auditing import Auditing
+from swarmfill.worker.life.verifying import Verifying
 from tests.lab.simulator.nats import unheard_standby
 from tests.lab.simulator.staging import (
     GUARDED,
@@ -64,18 +65,20 @@ def bit_flips_between_the_gradient_and_the_update():
 
 
 def both_change_the_state_alike():
-    """It is their program's doing, and a standby that does not follow it must not undo it."""
+    """It is their program's doing, which no repair from a standby may undo in silence."""
     world = group("aa")
-    world.join(Host("spare"), standby=True)
+    spare = world.join(Host("spare"), standby=True)
     take_steps(world, 6)
     at_rest(world)
-    said = listen(world)
-    for name in ("w0", "w1"):
-        world.workers[name].flip_bit(mask=0xFF)
-    world.checker.truth.checkable.clear()
+    said, pair = listen(world), [world.workers[name] for name in ("w0", "w1")]
+    for each in pair:
+        each.flip_bit(mask=0xFF)
+    kept = [(each.state, each.life.pulls) for each in pair]
     world.checker.calm = False
-    take_steps(world, 3)
-    assert said("pulls") == ["spare"] and not said("fails")
+    world.timeline.run(15)
+    assert sorted(said("fails: This worker's state changed outside `apply`")) == ["w0", "w1"]
+    assert [(each.state, each.life.pulls) for each in pair] == kept
+    assert spare.training and keeps_its_first_state(world)
 
 
 def sole_trainer_changes_its_state_beside_a_standby():
@@ -88,6 +91,22 @@ def sole_trainer_changes_its_state_beside_a_standby():
     changed = trainer.state
     world.timeline.run(10)
     assert trainer.lane.dead and trainer.state == changed and world.workers["spare"].training
+
+
+def lone_worker_flips():
+    at_rest(world := group("a"))
+    flip(world, "w0")
+    world.timeline.run(5)
+    assert not any(each.training for each in world.live()) or keeps_its_first_state(world)
+
+
+def joiner_copies_the_only_members_flip():
+    take_steps(world := group("a", step_s=5.0), 2)
+    at_rest(world)
+    flip(world, "w0")
+    joiner = world.join(Host("new"))
+    world.timeline.run(3)
+    assert not joiner.join_s or joiner.state != world.workers["w0"].state
 
 
 def joiners_copy_a_flip_that_their_donor_has_yet_to_notice():
@@ -152,6 +171,11 @@ def never(*_, **__):
     return iter(())
 
 
+def agrees(*_):
+    return True
+    yield
+
+
 def everybody_is_proven(step, root, votes, candidate=rule._candidate):
     return candidate(step, root, [each._replace(proven=True) for each in votes])
 
@@ -159,6 +183,13 @@ def everybody_is_proven(step, root, votes, candidate=rule._candidate):
 NEWCOMERS = two_newcomers_with_another_apply_join_a_lone_founder
 RULES = {
     "a seal": (pair_is_repaired_with_no_vote, SelfCheck, "changed", False),
+    "a lone worker's seal": (lone_worker_flips, SelfCheck, "changed", False),
+    "the only member's seal": (
+        joiner_copies_the_only_members_flip,
+        Verifying,
+        "_has_its_donors_seal",
+        agrees,
+    ),
     "a part's seal": (
         functools.partial(pair_is_repaired_with_no_vote, GUARDED, place=3),
         Seals,
@@ -171,12 +202,12 @@ RULES = {
         "inspect",
         never,
     ),
-    "a change that two make": (both_change_the_state_alike, rule, "_moved_together", lambda *_: 0),
+    "a change that two make": (both_change_the_state_alike, rule, "_editors", lambda *_: []),
     "a sole trainer's change": (
         sole_trainer_changes_its_state_beside_a_standby,
         rule,
-        "_sole_trainer",
-        lambda *_: "",
+        "_editors",
+        lambda *_: [],
     ),
     "its heir": (
         sole_trainer_changes_its_state_beside_a_standby,

@@ -236,7 +236,8 @@ def test_a_pair_that_differs_stops_and_is_excused_once():
 
 def test_states_are_judged_again_after_an_excuse():
     world = group("a")
-    flip(world, "w0")
+    flip_in_apply(world, "w0")
+    take_steps(world, 3)
     world.settle()
     assert len(world.checker.truth.excuses) == 1
     world.workers["w0"].state = (0, 0, 0, 0)

@@ -70,7 +70,7 @@ def bit_flips_after_the_audits_hash():
 
 
 def bit_flips_before_any_audit():
-    world = World(0, Job(hash_s=1.0))
+    world = World(0, Job(hash_s=1.0, seals=False))
     world.launch(hosts("a"))
     world.run_until(lambda: world.workers["w0"].training, "the run did not start", look_s=0.01)
     assert not view(world).peaks
@@ -312,7 +312,7 @@ def sources_die_in_a_repair(**job):
 
 
 def first_root(check, again=False, fresh=False):
-    check.root = model.root_of(Job().first_state)
+    check.root = check._seal = model.root_of(Job().first_state)
     yield from ()
 
 

@@ -52,7 +52,7 @@ def hashed(monkeypatch):
 
     monkeypatch.setattr(HostStore, "scan", noted)
     # Frozen weights are hashed in turn at every step, with or without a joiner.
-    monkeypatch.setattr(Seals, "_due", lambda *_: [])
+    monkeypatch.setattr(Seals, "_patrol", lambda *_: None)
     return lambda trainer: [size for held, size in scans if trainer.part(0).data_ptr() in held]
 
 

@@ -41,8 +41,6 @@ class Selection(NamedTuple):
     nonfinite: int = 0
     declared: int = 0
     peak: float | None = None
-    damaged: bool = False
-    """As in `Finding`. Whoever may hold a better state is waited for, as in a tie."""
 
     @property
     def tied(self) -> bool:
@@ -106,7 +104,8 @@ def select(
     sealed = [Claim(view.slots[n], r.root, False, r.lineage, r.parts) for n, r in hung.items()]
     claims = [*_claims(view, total, remarks), *sealed, *others]
     silent = unheard & ~sum(1 << rank for rank in hung)
-    suspect = out_of_line(view, remarks) or any(each.lineage.changed for each in claims)
+    moved = any(each.lineage.changed or each.lineage.unedited for each in claims)
+    suspect = moved or out_of_line(view, remarks)
     finding = _weigh(view, claims)
     choice = _choose_root(view.step, finding, silent, suspect)
     if isinstance(choice, Undecided):
@@ -152,7 +151,6 @@ def select(
         nonfinite=ranks_with(lambda kind: kind.flaw in (Flaw.NONFINITE, Flaw.DECLARED)),
         declared=ranks_with(lambda kind: kind.flaw is Flaw.DECLARED),
         peak=max(filter(math.isfinite, peaks), default=None),
-        damaged=finding.damaged,
     )
 
 
@@ -211,7 +209,7 @@ def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
 
 def _audit_result(step: int, finding: Finding) -> AuditResult:
     if finding.root is None:
-        return AuditResult(step, None)
+        return AuditResult(step, None, changed=finding.undeclared)
     return AuditResult(
         step,
         finding.root,
@@ -221,7 +219,7 @@ def _audit_result(step: int, finding: Finding) -> AuditResult:
         seconded=finding.seconded,
         by=finding.authors[:MAX_AUTHORS],
         parts=dict(finding.holders[0].parts),
-        changed=finding.restless,
+        changed=finding.undeclared,
     )
 
 
@@ -231,7 +229,7 @@ def _choose_root(step: int, finding: Finding, unheard: int, suspect: bool) -> _C
     audit_result, missing = _audit_result(step, finding), unheard.bit_count()
     doubtful = not finding.firm and (finding.contested or suspect or not finding.senior)
     if finding.firm or not missing:
-        return _Choice(audit_result.root, audit_result, doubtful or finding.restless)
+        return _Choice(audit_result.root, audit_result, doubtful or finding.undeclared)
     if finding.lead <= 0 or (finding.opposed and not finding.senior):
         return Undecided("whose state is right", unheard, contested=finding.lead <= 0)
     # Whoever contradicts the juniors may have the state of the longest-serving proven member.

@@ -23,7 +23,7 @@ def ask(context: Context, request: events.AskSecond) -> None:
     members = (each for each in context.peers.table.values() if context.is_member(each))
     heard = (each for each in members if context.peers.hears(each))
     if peer := min(heard, key=lambda each: each.name != request.donor, default=None):
-        context.send(peer, Inquire(request.step, request.donor, request.turn))
+        context.send(peer, Inquire(request.step, request.donor, request.turn, seal=request.seal))
 
 
 def ask_for_operator(context: Context, step: int) -> None:
@@ -40,7 +40,11 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
     elif isinstance(body, Attest) and body.asker:
         context.send(context.peers.at(body.asker), Attest(body.step, body.root))
     elif isinstance(body, Attest):
-        context.outputs.append(events.Seconded(body.step, body.root))
+        context.outputs.append(events.Seconded(body.step, body.root, body.seal))
+    elif body.seal:
+        told = context.root_report if body.donor == context.me.name else None
+        step, root = (told.step, told.lineage.seal or told.root) if told else (body.step, b"")
+        context.send(peer, Attest(step, root if told and told.lineage.sealed else b"", seal=True))
     elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
         context.send(context.peer(name), replace(body, asker=peer.address))
         if body.turn == _LAST_TURN:

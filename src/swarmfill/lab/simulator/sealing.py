@@ -80,9 +80,6 @@ class Sealing:
     def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
         return {each: model.root_of((self._worker.state[each],)) for each in part_groups}
 
-    def is_swapped(self) -> bool:
-        return False
-
     def root(self, hashes: bytes) -> bytes:
         return hashes
 

@@ -156,6 +156,9 @@ class Team:
         self._sharding.reshard()
         return self.node.call(name, given, leading)
 
+    def reshard(self) -> None:
+        self._sharding.reshard()
+
     def give_gradients(self) -> None:
         stages = self._scaler._per_optimizer_states.values() if self._scaler else ()
         if any(stage["stage"] is not OptState.READY for stage in stages):

@@ -12,10 +12,11 @@ import msgspec
 import torch
 
 from swarmfill.checkpoint.locations import locate
-from swarmfill.errors import SwarmfillError, WorkerClosed
+from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
 from swarmfill.torch.ranks.team import Team
+from swarmfill.torch.state.keeping import values_kept
 from swarmfill.updates.results import Commit, JoinReport, Statistics
 from swarmfill.worker import api
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
@@ -140,6 +141,21 @@ class RankWorker(Worker):
         team.wholes.drop_gradients()
         team.feed.repeats = 1
         return result
+
+    @contextlib.contextmanager
+    def editing(self, undo: bool = False) -> Iterator[None]:
+        if not undo:
+            raise ConfigError(
+                "With several ranks, only editing(undo=True) is possible. Nothing was changed. "
+                "Make a lasting change in Replica's after_step, or before `found`."
+            )
+        team = self._team
+        team.reshard()
+        with self._real.editing(True) if team.node.leads else values_kept(team.weights.source):
+            try:
+                yield
+            finally:
+                team.reshard()
 
     def ready(self) -> None:
         self._call("ready", lambda _: self._real.ready(), None)

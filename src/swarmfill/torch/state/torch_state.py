@@ -55,6 +55,12 @@ class TorchState:
     the `repr` of each of its settings.
     """
 
+    remedy = (
+        "move it into Replica's `after_step`, or make it on every worker inside "
+        "`with worker.editing():`. To evaluate other weights, use `editing(undo=True)`"
+    )
+    """For a program that has changed the state between two commits."""
+
     def __init__(
         self,
         model: torch.nn.Module | Weights,
@@ -158,8 +164,12 @@ class TorchState:
         self._last = TensorCapture(lambda: read()[0], pack, self._devices)
         self._last.views = self._views.views
         self._last.attached = lambda: self.attached
-        sentinel = Sentinel(self.tensors.values())
-        self._last.swapped, self._last.watch = sentinel.swapped, sentinel.watch
+        if seals := self.seals:  # They outlast a step, as a swap may.
+            self._last.swapped = seals.is_altered
+            self._last.watch = lambda: lambda: not seals.verify(seals.exposed)
+        else:
+            sentinel = Sentinel(self.tensors.values())
+            self._last.swapped, self._last.watch = sentinel.swapped, sentinel.watch
         return self._last
 
     def load(self, description: Description) -> Load:

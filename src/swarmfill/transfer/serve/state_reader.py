@@ -111,7 +111,7 @@ class StateReader:
             saved = {reader.step: runs_of(each.saved) for reader, each, _ in self._snapshots()}
         facts = time.monotonic(), self._apply_s, versions, saved if self._guard else None
         published = ipc.Published(step, lacking, *facts)
-        alterations = Alterations(capture, seal, lambda: self.is_lent) if lacking is None else None
+        alterations = Alterations(capture, seal, self._may_be_altered) if lacking is None else None
         shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
@@ -138,6 +138,9 @@ class StateReader:
         began = time.monotonic()
         yield
         self._apply_s = time.monotonic() - began
+
+    def _may_be_altered(self) -> bool:
+        return self.is_lent or bool(self._guard and self._guard.is_lent)
 
     def claim(self, part_groups: tuple[int, ...]) -> None:
         """Tells the other joiners what this one is fetching for them. Any thread may call it."""

@@ -37,8 +37,12 @@ T = TypeVar("T")
 class Guard(Protocol):
     """What a worker's `Seals` are to a donor: each part group's hashes from when it was written."""
 
+    is_lent: bool
+
     @property
     def roots(self) -> dict[int, bytes]: ...
+    @property
+    def unfit(self) -> frozenset[int]: ...
     @property
     def broken(self) -> frozenset[int]: ...
     def verify(self, part_groups: Iterable[int] | None = None) -> bool: ...
@@ -335,13 +339,13 @@ class StepReader:
 
     def _damage(self, guard: Guard) -> Damaged:
         parted = self.layout.parted
-        return Damaged(parted.shape.runs(guard.broken) if parted else ())
+        return Damaged(parted.shape.runs(guard.unfit) if parted else ())
 
     def _attest(self) -> bytes:
         """Checks the whole state, and returns the root of its seals, or b"" if it has none."""
         self._require_sound(None)
         guard = self._guard
-        roots = guard.attested_roots() if guard and not is_swapped(self.capture) else None
+        roots = guard.attested_roots() if guard else None
         return root_of_parts(roots) if roots else b""
 
     def _require_sealed(self, copy: ipc.Copy, span: Range, hashes: bytes) -> None:
@@ -351,7 +355,7 @@ class StepReader:
         been checked.
         """
         guard, block = self._guard, span.start // blocks.BLOCK_BYTES
-        if not (guard and copy.layout == self._versions.layout) or is_swapped(self.capture):
+        if not (guard and copy.layout == self._versions.layout):
             self._require_sound(())
         elif not guard.check_shard(copy.part_group, block, hashes):
             raise self._damage(guard)

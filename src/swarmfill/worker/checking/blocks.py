@@ -1,19 +1,23 @@
-"""The hashes of a state's blocks, by which one flipped bit can be found without a second copy."""
+"""The hashes of a state's blocks, which show what has changed without a second copy."""
 
 from __future__ import annotations
 
+import bisect
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_128_digest
 
 from swarmfill._native import BLOCK_BYTES
-from swarmfill.state.layout import Capture, State, keeping_seeded
+from swarmfill.roots.seals import differing_blocks
+from swarmfill.state.layout import Capture, State, Tensor, keeping_seeded
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
 from swarmfill.transfer.division import (
+    COMMON,
+    WHOLE,
     Division,
     Hashing,
     divided,
@@ -27,12 +31,39 @@ class Blocks(NamedTuple):
     root: bytes
     hashes: dict[int, bytes]
     """Those of each part group's blocks, end to end."""
+    common: bytes
+    """The root of the layout and the plain values."""
+    tensors: tuple[Tensor, ...]
+
+    def with_values_of(self, now: Blocks) -> Blocks:
+        """These tensors with the plain values of `now`. A new layout is no change of values."""
+        if self.tensors != now.tensors:
+            return self
+        root = whole_root({COMMON: now.common, WHOLE: xxh3_128_digest(self.hashes[WHOLE])})
+        return self._replace(root=root, common=now.common)
+
+    def changed_in(self, now: Blocks) -> tuple[str, ...]:
+        if self.tensors != now.tensors:
+            odd = {*self.tensors} ^ {*now.tensors} or {*now.tensors}
+            return tuple(sorted({each.name for each in odd}))
+        return tensors_in(self.tensors, differing_blocks(self.hashes[WHOLE], now.hashes[WHOLE]))
+
+
+def tensors_in(tensors: Sequence[Tensor], blocks: Sequence[int]) -> tuple[str, ...]:
+    """The names of those that have bytes in these sorted blocks, if they lie end to end."""
+    names, start = [], 0
+    for tensor in tensors:
+        first, start = bisect.bisect_left(blocks, start // BLOCK_BYTES), start + tensor.nbytes
+        if tensor.nbytes and first < len(blocks) and blocks[first] * BLOCK_BYTES < start:
+            names.append(tensor.name)
+    return tuple(names)
 
 
 def blocks_of(capture: Capture) -> Blocks:
     hashing = whole_hashing(capture)
     hashes = hashing.hashes()
-    return Blocks(whole_root({n: hashing.root(n, each) for n, each in hashes.items()}), hashes)
+    roots = {n: hashing.root(n, each) for n, each in hashes.items()}
+    return Blocks(whole_root(roots), hashes, roots[COMMON], capture.describe().tensors)
 
 
 def undo_flip(state: State, sealed: Blocks) -> None:

@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from swarmfill import shortage
 from swarmfill.state.layout import Capture, State, is_swapped
 from swarmfill.worker.checking.blocks import Blocks, blocks_of, undo_flip
+from swarmfill.worker.effects import Change
 
 
 class Hasher:
@@ -18,7 +19,8 @@ class Hasher:
         self._costs_s: deque[float] = deque(maxlen=3)
         self.sealed = b""
         """What `seal` last gave, unless the library has changed the state since."""
-        self._last_blocks: Blocks | None = None
+        self._recent: tuple[Blocks, ...] = ()
+        """The blocks of the last few roots."""
         self._sealed_blocks: Blocks | None = None
 
     @property
@@ -36,9 +38,22 @@ class Hasher:
 
     def seal(self, state: State, known: bytes = b"") -> bytes:
         self.sealed = known or self._hash_unswapped(state.capture())
-        last = self._last_blocks
-        self._sealed_blocks = last if last and last.root == self.sealed else None
+        self._sealed_blocks = self._blocks(self.sealed)
         return self.sealed
+
+    def compare(self, seal: bytes, root: bytes) -> Change | None:
+        if not ((sealed := self._blocks(seal)) and (now := self._blocks(root))):
+            return None
+        self._sealed_blocks = sealed = sealed.with_values_of(now)
+        return Change(sealed.root, sealed.changed_in(now))
+
+    def changed_in(self, capture: Capture, seal: bytes) -> tuple[str, ...]:
+        """The tensors that are not as they were under `seal`, if that is known. For any thread."""
+        return sealed.changed_in(blocks_of(capture)) if (sealed := self._blocks(seal)) else ()
+
+    def forget(self) -> None:
+        """Another state has been put in the place of the one that was hashed."""
+        self._recent, self._sealed_blocks = (), None
 
     def undo_flip(self, state: State) -> None:
         if self._sealed_blocks:
@@ -54,6 +69,10 @@ class Hasher:
     def close(self) -> None:
         self._background.shutdown()
 
+    def _blocks(self, root: bytes) -> Blocks | None:
+        known = (*self._recent, self._sealed_blocks)
+        return next((each for each in known if each and each.root == root), None)
+
     def _hash_unswapped(self, capture: Capture) -> bytes:
         """Returns b"" if the loop had swapped other weights in."""
         root = b"" if is_swapped(capture) else self._hash(capture)
@@ -61,6 +80,7 @@ class Hasher:
 
     def _hash(self, capture: Capture) -> bytes:
         began = time.monotonic()
-        self._last_blocks = blocks = blocks_of(capture)
+        blocks = blocks_of(capture)
+        self._recent = (blocks, *(each for each in self._recent if each.root != blocks.root))[:3]
         self._costs_s.append(time.monotonic() - began)
         return blocks.root

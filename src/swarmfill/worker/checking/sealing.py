@@ -4,18 +4,20 @@ later.
 
 from __future__ import annotations
 
+import dataclasses
 import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import xxhash
 
-from swarmfill.errors import SwarmfillError
 from swarmfill.roots import Seals
+from swarmfill.roots.seals import differing_blocks
 from swarmfill.roots.table import root_of_parts
-from swarmfill.state.layout import Capture, State, is_swapped
+from swarmfill.state.layout import Capture, State
 from swarmfill.transfer.division import COMMON, Hashing
 from swarmfill.transfer.store import store_of
+from swarmfill.worker.checking.blocks import tensors_in
 from swarmfill.worker.effects import Damage, Sealed
 from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.versioning import Versioning
@@ -63,9 +65,22 @@ class Sealing:
         if not self._part_groups.look(step):
             self.seals.clear()
         touched, self._touched = self._touched, set()
-        self.seals.seal(touched, step)
-        self._overwritten = None
+        unedited = self.seals.seal(touched)
+        self._overwritten, sealed = None, self._sealed()
+        root = root_of_parts(sealed.parts | unedited) if unedited else b""
+        return dataclasses.replace(sealed, unedited=root)
+
+    def edited(self, step: int) -> Sealed:
+        if self._part_groups.look(step):  # The next step seals a new layout whole.
+            self.seals.edit()
         return self._sealed()
+
+    def settle(self) -> tuple[str, ...]:
+        """As in `Seals`. Returns the names of the tensors that the program has changed."""
+        found = self.seals.settle()
+        sealed = self.seals.hashes if found else {}
+        changed = ((n, differing_blocks(sealed[n], each)) for n, each in found.items())
+        return tuple(name for each in changed for name in self._part_groups.names_in(*each))
 
     def inspect(self) -> Sealed:
         self.seals.scrub()
@@ -82,20 +97,19 @@ class Sealing:
         if not self._is_own:
             self.seals.bind(None)
 
-    def require_sound(self) -> None:
-        """Call it after the state has been read for a checkpoint."""
-        if not self.seals.verify():
-            names = ", ".join(each.label for each in self._sealed().damage)
-            raise SwarmfillError(
-                f"Cannot save: {names} changed with no update, so a bit "
-                "has flipped in this worker's memory. Take the checkpoint from another worker."
-            )
+    def changed(self) -> tuple[str, ...]:
+        """Reads the whole state, and returns the labels of what is not as it was sealed."""
+        if self.seals.verify():
+            return ()
+        labels = tuple(self._part_groups.damage(n, b"").label for n in sorted(self.seals.unfit))
+        return labels or ("a part",)
 
-    def remains(self) -> Remains | None:
+    def remains(self, altered: bool = False) -> Remains | None:
         """Returns what is left of a damaged state, or None. A repair may have overwritten some."""
         if not self.seals.roots:
             return self._overwritten
-        return self._part_groups.remains(self.seals) if self.seals.broken else None
+        is_damaged = self.seals.broken or (altered and self.seals.is_altered())
+        return self._part_groups.remains(self.seals) if is_damaged else None
 
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, self.seals.damage()
@@ -132,6 +146,10 @@ class _PartGroups:
         version = self._versioning.at(self._step).of(self._layout, part_group, self._step)
         label = "the plain values" if part_group == COMMON else f"part {names}"
         return Damage(part_group, label, version, seal)
+
+    def names_in(self, part_group: int, blocks: Sequence[int]) -> tuple[str, ...]:
+        places = self._division.part_groups[part_group].tensors
+        return tensors_in([self._division.tensors[at] for at in places], blocks)
 
     def remains(self, seals: Seals) -> Remains:
         division, store, step = self._division, self._store, self._step
@@ -172,9 +190,6 @@ class _PartGroups:
         if COMMON in hashes:
             hashes[COMMON] = self._salt(self._state.capture()) + hashes[COMMON]
         return hashes
-
-    def is_swapped(self) -> bool:
-        return is_swapped(self._capture)
 
     def root(self, hashes: bytes) -> bytes:
         return xxhash.xxh3_128_digest(hashes)

@@ -1,12 +1,12 @@
 """A worker's check of its own state: the root that it computed, and whether it still has that.
 
 The first root of a step is the seal. It is taken just after `apply`, and checked before each
-gradient is sent and before each update.
+gradient is sent and before each update. Only a declared block may change a tensor meanwhile, but
+the plain values are free: see journal/one-rule-for-changes.md.
 """
 
 from __future__ import annotations
 
-import logging
 from collections.abc import Generator
 from typing import Any, TypeVar
 
@@ -16,15 +16,10 @@ from swarmfill.roots import Lineage
 from swarmfill.roots.seals import COMMON
 from swarmfill.worker import effects
 
-log = logging.getLogger(__name__)
-
 T = TypeVar("T")
 _Flow = Generator[effects.Effect, Any, T]
 
-_ACCEPTED = (
-    "The state changed outside `apply` at step %d, and the run goes on from it. Unless the program "
-    "did that, a bit has flipped. A standby or a joiner cannot follow such a change."
-)
+REMEDY = "move it into `apply`, or make it on every worker inside `with worker.editing():`"
 
 
 class SelfCheck:
@@ -41,12 +36,22 @@ class SelfCheck:
         """Whether the state is sealed, and no audit result has yet had it checked at this step."""
         self._early = False
         """Whether the seal was taken just after `apply`."""
-        self._applied = self._spoiled = self._lent = False
-        self._restless = False
-        """Whether the run has accepted a change outside `apply`.
+        self._spoiled = self._lent = False
+        self._tensors: tuple[str, ...] = ()
+        self._unedited = b""
+        self._earlier: set[bytes] = set()
+        """The roots that these very tensors have had at this step, with other plain values."""
+        self.remedy = REMEDY
+        """What a program that has changed the state should do instead."""
 
-        The next such change is then likely to be the program's too.
-        """
+    @property
+    def sealed_root(self) -> bytes:
+        return self._seal
+
+    @property
+    def suspects(self) -> tuple[str, ...]:
+        """Where the state has changed, as far as that is known."""
+        return self.broken or tuple(map(repr, self._tensors))
 
     @property
     def broken(self) -> tuple[str, ...]:
@@ -65,19 +70,20 @@ class SelfCheck:
     @property
     def changed(self) -> bool:
         """Whether the state has changed with no update, since it was last found right."""
-        return self._spoiled or bool(self.broken) or (self._moved and not self._restless)
+        return self._spoiled or bool(self.broken) or self.root != self._seal
 
-    @property
-    def _moved(self) -> bool:
-        return self.root != self._seal
+    def matches(self, root: bytes) -> bool:
+        """Whether the state has this root, or had it until its plain values changed."""
+        return root == self.root or (root in self._earlier and not self.changed)
 
     def described(self, lineage: Lineage) -> Lineage:
         return replace(
             lineage,
-            sealed=self._early and not (self._restless or self._spoiled),
+            sealed=self._early and not self._spoiled,
             changed=self.changed,
             seal=self._seal if self.changed and not self._spoiled else b"",
             guarded=bool(self.parts) or not self._lent,
+            unedited=self._unedited,
         )
 
     # What happens to the state.
@@ -93,13 +99,14 @@ class SelfCheck:
         """Notes that a load has replaced the state."""
         self._forget()
         self.parts, self.damage = {}, ()
-        self._applied = self._spoiled = self._lent = False
+        self._spoiled = self._lent = False
+        self._tensors = ()
 
     def restart(self) -> None:
         """A run starts from this step, and its log says which root is right."""
         if not self.parts:
             self._forget()
-            self._applied = self._spoiled = False
+            self._spoiled = False
 
     def applied(self, seal: bool) -> _Flow[None]:
         """Notes an update, and seals its result.
@@ -108,22 +115,27 @@ class SelfCheck:
         """
         self._spoiled = self.changed
         self._forget()
-        self._applied = True
         if (seal or self.parts) and (sealed := (yield effects.Seal())):
             self._take_seal(sealed)
             self._early = True
+
+    def edited(self) -> _Flow[None]:
+        """Seals what a declared block has left. The state was as it was sealed before that."""
+        before, unedited = self.root, self._unedited
+        self._forget()
+        if sealed := (yield effects.Seal(edited=True)):
+            self._take_seal(sealed)
+        yield from self.hash()
+        self._early, self._unedited = True, unedited or (before if before != self.root else b"")
 
     def repaired(self, sealed: effects.Sealed) -> None:
         """A damaged part has been replaced. No other part was computed from it."""
         self._seal, self._spoiled = b"", False
         self._take_seal(sealed)
 
-    def accepted(self, step: int) -> None:
-        """Notes that an audit has logged the state's present root as the right one."""
-        if self.changed:
-            log.warning(_ACCEPTED, step)
-            self._restless |= not self._spoiled
-        self._seal, self._spoiled, self.is_due = self.root, False, False
+    def accepted(self) -> None:
+        """Notes that an audit has logged the state's root as the right one."""
+        self._seal, self._spoiled, self.is_due, self._tensors = self.root, False, False, ()
 
     # Hashing it.
 
@@ -134,18 +146,19 @@ class SelfCheck:
 
     def seal_first(self) -> _Flow[None]:
         """Takes a founder's first root before anybody can copy the state, whatever that costs."""
+        yield from self.seal()
         yield from self.hash()
         self._early = True
 
     def inspect(self) -> _Flow[None]:
         sealed: effects.Sealed = yield effects.Inspect()
-        self.root, self.damage = sealed.root, sealed.damage
+        self.damage = sealed.damage
+        yield from self._take_root(sealed.root)
 
     def hash(self, again: bool = False, fresh: bool = False) -> _Flow[bytes]:
         """The root that the group compares. `fresh` is as in `Hash`."""
         if again or fresh or not self.root:
-            self.root = yield effects.Hash(fresh)
-            self._seal = self._seal or self.root
+            yield from self._take_root((yield effects.Hash(fresh)))
         return self.root
 
     def whole_root(self, again: bool = True) -> _Flow[bytes]:
@@ -154,12 +167,23 @@ class SelfCheck:
         root: bytes = (yield effects.Hash()) if self.parts else (yield from self.hash(again))
         return root
 
+    def _take_root(self, root: bytes) -> _Flow[None]:
+        """The seal follows the plain values, once a program has had the chance to change them."""
+        self.root, self._seal = root, self._seal or root
+        if root == self._seal or self.parts or not self._lent:
+            return
+        if change := (yield effects.Compare(self._seal, root)):
+            self._earlier.add(self._seal)
+            self._seal, self._tensors = change.seal, change.tensors
+
     def _take_seal(self, sealed: effects.Sealed) -> None:
         self.root, self._seal = sealed.root, self._seal or sealed.root
         self.parts, self.damage = sealed.parts, sealed.damage
         self._spoiled |= bool(sealed.damage)
+        self._unedited = self._unedited or sealed.unedited
         self.is_sealed = self.is_due = True
 
     def _forget(self) -> None:
-        self.root = self._seal = b""
+        self.root = self._seal = self._unedited = b""
+        self._earlier = set()
         self.is_sealed = self.is_due = self._early = False

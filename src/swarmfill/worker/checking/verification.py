@@ -25,7 +25,8 @@ _SOLE_PROVEN_MEMBER = (
     "may be the run's."
 )
 _OTHER_PROGRAM = "At step %d, %s agreed on other bytes than the run's. They run another program."
-_CHANGED = "At step %d, the state of %s changed outside `apply`, and it will stop."
+_CHANGED = "At step %d, the state of %s changed outside `apply`, which stops it."
+_NAMED = 8
 
 
 class AuditRemedy(enum.Enum):
@@ -168,7 +169,7 @@ class VerificationStatus:
 
     def parts_from(self, root: bytes) -> bool:
         """Whether a state that may be right has just been found not to have the group's `root`."""
-        if self._parted or self._check.changed or self._check.root == root:
+        if self._parted or self._check.changed or self._check.matches(root):
             return False
         self._parted = self.owes_dissent = True
         return True
@@ -214,12 +215,33 @@ def split(dissents: Sequence[Dissent]) -> NotReproducible:
     )
 
 
-def changed_at_rest(step: int, parts: Sequence[str] = ()) -> NotReproducible:
-    where = f" in {', '.join(parts)}" if parts else ""
+def listed(names: Sequence[str]) -> str:
+    """Where a change lies. Small tensors are hashed together, so not all of them need have one."""
+    more = f", or {len(names) - _NAMED} more" if len(names) > _NAMED else ""
+    return f" in {' or '.join(names[:_NAMED])}{more}" if names else ""
+
+
+def changed_at_rest(step: int, check: SelfCheck) -> NotReproducible:
     return NotReproducible(
-        f"This worker's state had changed{where} at step {step} with no update, and no other holds "
-        "it as it was. A bit has flipped, or the program changes the state outside `apply`. It was "
-        "left as it is: found a new run from a checkpoint."
+        f"This worker's state had changed{listed(check.suspects)} at step {step} with no update, "
+        f"and no other holds it as it was. If the program made the change, {check.remedy}. "
+        "Otherwise a bit has flipped. The state was left as it is, and its rescue file is marked "
+        "as damaged: mend that, or found a new run from a checkpoint."
+    )
+
+
+def one_bit_changed(step: int, names: Sequence[str], check: SelfCheck) -> NotReproducible:
+    return NotReproducible(
+        f"One bit of this worker's state had changed{listed(names)} at step {step} with no update. "
+        f"It was put back, so the state is sound. If the program made the change, {check.remedy}. "
+        "Otherwise the bit has flipped: found a new run from this state, or from its rescue file."
+    )
+
+
+def undeclared(step: int, names: Sequence[str], check: SelfCheck) -> NotReproducible:
+    return NotReproducible(
+        f"The program has changed this worker's state{listed([*map(repr, names)])} at step {step}, "
+        f"outside `apply`. The state was left as it is. To make such a change, {check.remedy}."
     )
 
 
@@ -231,11 +253,11 @@ def left_in_dispute(step: int) -> NotReproducible:
     )
 
 
-def changed_beside_a_copy(step: int) -> NotReproducible:
+def changed_beside_a_copy(step: int, check: SelfCheck) -> NotReproducible:
     return NotReproducible(
-        f"This worker's state changed outside `apply` at step {step}, and another worker holds it "
-        "as it was. If the program made the change, move it into `apply`. Otherwise a bit has "
-        "flipped here. Both states were left as they are."
+        f"This worker's state changed outside `apply` at step {step}{listed(check.suspects)}, and "
+        f"another worker holds it as it was. If the program made the change, {check.remedy}. "
+        "Otherwise a bit has flipped here. Both states were left as they are."
     )
 
 

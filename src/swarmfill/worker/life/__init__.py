@@ -45,14 +45,16 @@ class Life(LifeState):
         if self.check.parts:
             roots = Table().after(self.step, self.check.root, (), self.check.parts)
             found = msgspec.structs.replace(found, roots=roots)
-        # While it waits for the others, which may take minutes, no program can change the state.
-        waits = found.size > 1 and not self.check.parts
-        if waits:
+        else:
             yield from self.check.seal_first()
         yield effects.Tell(msgspec.structs.replace(found, wait_s=self.founding_wait_s))
         yield effects.Publish(self.step)
+        if not self.check.parts:  # A joiner asks for that seal.
+            yield from self._following.until(lambda: bool(self.standing))
+            yield from self._auditing.report_root()
         yield from self._following.until(lambda: bool(self.standing and self.standing.started))
-        if waits:
+        # While it waits for the others, which may take minutes, no program can change the state.
+        if found.size > 1 and not self.check.parts:
             yield from self.check.hash(fresh=True)
 
     def join(self, standby: bool = False) -> Flow[None]:
@@ -66,3 +68,9 @@ class Life(LifeState):
 
     def poll(self) -> Flow[Commit | None]:
         return self._training.poll()
+
+    def begin_edit(self) -> Flow[None]:
+        return self._auditing.begin_edit()
+
+    def end_edit(self) -> Flow[None]:
+        return self._auditing.end_edit()

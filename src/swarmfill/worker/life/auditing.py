@@ -25,9 +25,14 @@ UNHEARD = (
     "as when the proposer cannot be reached from here"
 )
 _PARTED = "Step {step} was taken without this worker by {names}, from another state than its own"
+_UNDONE = (
+    "At step %d, this worker's state had changed%s with no update, so it is fetched again. If the "
+    "program made the change, %s."
+)
 _DAMAGED = (
     "At step %d, this worker found that %s had changed with no update: a bit has flipped in its "
-    "memory. It gives no gradient until another worker's copy has repaired that."
+    "memory, unless the program has written there. It gives no gradient until another worker's "
+    "copy has repaired that."
 )
 
 
@@ -142,7 +147,7 @@ class Auditing:
             # No trainer is left, so no audit result will come.
             if not (yield from self._await_successor()):
                 life.custody.offered = None
-                raise verification.changed_at_rest(life.step, life.check.broken)
+                raise verification.changed_at_rest(life.step, life.check)
             raise self.require_repair(life.step)
 
     def take_audit_result(self, audit_result: events.AuditResult) -> Flow[None]:
@@ -164,17 +169,20 @@ class Auditing:
         disputed = life.verification.disputes
         yield from self.inspect() if life.check.is_sealed else life.check.hash()
         yield from self.repair_parts(may_fetch=False)
+        is_alone = life.standing and life.standing.members == 1 and not audit_result.against
+        if is_alone and life.fate.sent and audit_result.root == life.check.sealed_root:
+            yield from self.undo_flip(step)  # Its program has not run since it gave that root.
         if life.check.needs_parts:  # The parts are fetched once the worker has caught up.
             return
-        if life.check.root == audit_result.root:
-            life.check.accepted(step)
+        if life.check.matches(audit_result.root or b""):
+            life.check.accepted()
             life.verification.matched(step, life.has_trained, audit=True)
             if not life.verification.strikes:
                 yield from life.discard_old_state()
             verification.name_the_stopped(audit_result)
-        elif audit_result.changed and life.name in audit_result.against:
+        elif audit_result.changed and life.check.changed and life.name in audit_result.against:
             yield from self._await_successor()
-            raise verification.changed_beside_a_copy(step)
+            raise verification.changed_beside_a_copy(step, life.check)
         elif (
             remedy := (yield from self._choose_remedy(audit_result))
         ) is verification.AuditRemedy.REPAIR:
@@ -220,8 +228,26 @@ class Auditing:
                 reload.shared = life.verification.lineage.donor in news.outvoted
                 raise reload
 
+    def take_tie(self, step: int, undeclared: bool) -> Flow[None]:
+        """Nobody holds the right state of `step`. Only a worker that gets it back can go on.
+
+        A program may change one bit too, as when it halves a rate, and must not train on without.
+        """
+        life = self._life
+        may_be_edit = undeclared and not life.verification.lineage.guarded
+        suspects = life.check.suspects
+        if not (yield from self.undo_flip(step)):
+            changed = life.check.changed
+            raise (
+                verification.changed_at_rest(step, life.check)
+                if changed
+                else verification.tie(step)
+            )
+        if may_be_edit:
+            raise verification.one_bit_changed(step, suspects, life.check)
+
     def undo_flip(self, step: int) -> Flow[bool]:
-        """Nobody holds the right state of `step`. Returns whether this worker has it back."""
+        """Puts one changed bit back, and returns whether the state is then as it was sealed."""
         life = self._life
         if not (life.is_verified and life.check.changed) or life.check.parts or step != life.step:
             return False
@@ -232,6 +258,21 @@ class Auditing:
             life.verification.mismatches += 1
             log.error("A bit had flipped in this worker's state at step %d, and is put back.", step)
         return not life.check.changed
+
+    def begin_edit(self) -> Flow[None]:
+        """Checks the state before a declared block, whose seal would hide an earlier change."""
+        life = self._life
+        life.check.lend()
+        yield from self.inspect() if life.check.is_sealed else life.check.hash(fresh=True)
+
+    def end_edit(self) -> Flow[None]:
+        """Seals the block's result, unless the state had changed before it. Nothing is on offer."""
+        check, before = self._life.check, self._life.check.root
+        if not check.changed:
+            yield from check.edited()
+            if check.parts or check.root != before:
+                yield effects.Withdraw()  # Pulls under way have copies of the old bytes.
+                yield from self.report_root()
 
     def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:
         life = self._life
@@ -266,6 +307,8 @@ class Auditing:
             life.is_verified = (
                 False  # So no copy of the whole state is set aside for one part's sake.
             )
+        elif life.check.changed and not life.verification.lineage.guarded:
+            log.error(_UNDONE, step, verification.listed(life.check.suspects), life.check.remedy)
         loaded = life.loaded and (life.loaded.step, life.loaded.root)
         reload = life.count_mismatch(what, inherited=loaded == (step, life.check.root))
         reload.intact = True

@@ -89,11 +89,7 @@ class Following:
                 if life.verification.disputes and life.name in news.outvoted:
                     raise self._auditing.require_repair(step)
             case events.AuditResult(step=step, root=None):
-                if (yield from self._auditing.undo_flip(step)):
-                    return
-                if life.check.changed:
-                    raise verification.changed_at_rest(step, life.check.broken)
-                raise verification.tie(step)
+                yield from self._auditing.take_tie(step, news.changed)
             case events.AuditResult(step=step, root=bytes(root)):
                 life.table = life.table.after(step, root, news.by, news.parts)
                 yield from self._auditing.take_audit_result(news)

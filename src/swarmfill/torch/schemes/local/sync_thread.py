@@ -50,6 +50,7 @@ class SyncThread(ABC):
         self.share = self._share()
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
+        self._is_held = self._is_committing = False
         self._reverted = False
         """A repair has failed and the old state is back. No load begins until the trainer rests."""
         self._went_on = False
@@ -122,6 +123,19 @@ class SyncThread(ABC):
                 self._changed.wait_for(lambda: self._failure or not self._is_loading)
                 self._waiting, self._went_on = False, self._reloading
 
+    @contextlib.contextmanager
+    def held(self) -> Iterator[None]:
+        """Keeps the thread between two steps of the group, so that the trainer may use the core."""
+        try:
+            with self._changed:
+                self._is_held = True
+                self._wait(lambda: not self._is_committing)
+            yield
+        finally:
+            with self._changed:
+                self._is_held = False
+                self._changed.notify_all()
+
     def await_repair(self) -> None:
         """Before a commit, since nothing may be prepared for a state that has been given up."""
         with self._changed:
@@ -181,6 +195,9 @@ class SyncThread(ABC):
                         devices.finish(self._devices)
                     with self._changed:
                         self.share, self._reverted = self._share(), False
+                        self._is_committing = False
+                        if self._is_held:
+                            self._changed.notify_all()
                         if self._reloading:
                             self._reloading = False
                             self._reloaded()
@@ -197,13 +214,16 @@ class SyncThread(ABC):
         """Waits until it is time to commit. Returns False once the worker has left."""
         with self._changed:
             while not self._closed:
-                if self._absent_s(now := time.monotonic()) > HUNG_S:
+                if self._is_held:
+                    self._changed.wait()
+                elif self._absent_s(now := time.monotonic()) > HUNG_S:
                     log.warning("The trainer has hung for %.0f s, and gives up its place.", HUNG_S)
                     self._changed.wait()
                 elif (wait_s := self._send_at(now) - now) > 0:
                     self._changed.wait(None if wait_s == math.inf else wait_s)
                 else:
                     break
+            self._is_committing = not self._closed
             return not self._closed
 
     def _share(self) -> tuple[int, int]:

@@ -18,6 +18,7 @@ from torch.utils import _pytree as pytree
 from swarmfill.config import Config
 from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
+from swarmfill.errors import ConfigError
 from swarmfill.outer.progress import Progress, Timing
 from swarmfill.state.arrivals import Arrivals
 from swarmfill.state.layout import Description, Load
@@ -32,6 +33,7 @@ from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.scaling import may_be_overflow
+from swarmfill.torch.state.keeping import values_kept
 from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
@@ -48,6 +50,10 @@ class LocalState(TorchState):
     unit = "group step"
     """For operators. Some of the group's steps only compare timings, and change no weight."""
     drains = True
+    remedy = (
+        "make it before `found`, or inside `with worker.editing():` on a run's only trainer. To "
+        "evaluate other weights, use `editing(undo=True)`"
+    )
     before_load: Callable[[], None] | None = None
     arrivals: Arrivals | None = None
     keeper: threading.Thread | None = None
@@ -187,6 +193,7 @@ class LocalTraining(Scheme, Generic[S]):
         self.gave_up = False
         self._sync_thread = thread = self._new_sync_thread(self._core)
         self.state.before_load = thread.before_reload
+        self._lend_state(True)
         thread.start(self.state.devices)
         atexit.register(thread.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
@@ -200,10 +207,50 @@ class LocalTraining(Scheme, Generic[S]):
             atexit.unregister(thread.close)
             thread.close()
             self._sync_thread = self.state.before_load = None
+            self._lend_state(False)
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
             differs = self._left_at and self._borrower.has_begun and not self._finished
             self._leave_over(self._borrower.own_state(self._core.name) if differs else None)
             self._borrower.close()
+
+    def _lend_state(self, is_lent: bool) -> None:
+        if self.state.seals:
+            self.state.seals.is_lent = is_lent
+
+    @contextlib.contextmanager
+    def editing(self, core: api.Worker, undo: bool) -> Iterator[None]:
+        """The program can reach only the state's frozen weights and constant buffers."""
+        assert self._sync_thread
+        self._sync_thread.await_repair()
+        seals, model = self.state.seals, self._model
+        if not undo:
+            self._require_only_trainer()
+        if seals and not undo:
+            self._require_sealed(core)
+        reachable = {*map(id, model.parameters()), *map(id, model.buffers())}
+        # Seals keep other values from being served. Any other state is hashed whole in each step.
+        is_hashed = not seals and not reachable.isdisjoint(map(id, self.state.tensors.values()))
+        with contextlib.ExitStack() as stack:
+            if is_hashed or not undo:
+                stack.enter_context(self._sync_thread.held())
+                stack.enter_context(core.controls.editing(seals=not undo))
+            if undo:
+                stack.enter_context(values_kept(model))
+            yield
+
+    def _require_only_trainer(self) -> None:
+        if self._core.size > 1:
+            raise ConfigError(
+                "Under DiLoCo, trainers cannot all make an edit at the same step of the group. "
+                "Nothing was changed. Use editing(undo=True) to evaluate other weights. To change "
+                "frozen ones for good, restore a checkpoint, change them, and found a new run."
+            )
+
+    def _require_sealed(self, core: api.Worker) -> None:
+        """A block's seal would hide an earlier change."""
+        assert self.state.seals
+        self.state.seals.verify(self.state.seals.exposed)
+        core.controls.require_unedited()
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         """Saves a checkpoint, after any repair that the sync thread has under way."""
@@ -242,6 +289,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._wrappers.check(self._model)
         assert self._sync_thread
         self._sync_thread.await_repair()
+        core.controls.require_unedited()
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)

@@ -53,6 +53,7 @@ from swarmfill.torch.state.average import Average
 from swarmfill.torch.state.components import Stateful
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
+from swarmfill.torch.state.keeping import values_kept
 from swarmfill.torch.state.names import accept_plain_names
 from swarmfill.torch.state.restoring import EMPTY_STEPS
 from swarmfill.torch.state.torch_state import TorchState
@@ -223,13 +224,30 @@ class Replica(Scheme):
         self._counts.clear()
         return self._commit(core, None, NO_WEIGHT)
 
-    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+    @contextlib.contextmanager
+    def editing(self, core: api.Worker, undo: bool) -> Iterator[None]:
+        if self._modes.evaluating:
+            raise ValueError("The optimizer is in eval(). Call its train() before the block.")
+        self._require_unmarked()
+        with core.controls.editing(seals=not undo):
+            try:
+                with values_kept(self._model) if undo else contextlib.nullcontext():
+                    yield
+            finally:
+                self._modes.train()
+                self._follow_freezing()
+                self._marks = self._mark()
+
+    def _require_unmarked(self) -> None:
         if changed := self._mark().changed_since(self._marks):
             raise NotReproducible(
                 f"{changed!r} changed outside commit(), where a joiner cannot replay it, so this "
-                "worker has left the group. Make the change in Replica's after_step, and take "
-                "scheduler.step() out of the loop."
+                "worker has left the group. Make the change in Replica's after_step or inside "
+                "`with worker.editing():`, and take scheduler.step() out of the loop."
             )
+
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        self._require_unmarked()
         step = core.step
         contribution = self.contribution(loss, weight)
         self._skipped.clear()

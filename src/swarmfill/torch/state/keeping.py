@@ -1,0 +1,27 @@
+"""Puts a model's values back, bit for bit, after the program has tried others."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+from collections.abc import Iterator
+
+import torch
+
+from swarmfill.torch.memory import assign
+from swarmfill.torch.state.sharding import is_sharded, local
+
+
+@contextlib.contextmanager
+def values_kept(model: torch.nn.Module) -> Iterator[None]:
+    """Of its parameters and buffers. It holds a copy of this rank's in host memory meanwhile."""
+    tensors = [*itertools.chain(model.parameters(), model.buffers())]
+    homes = [local(each).data for each in tensors]  # Writing these raises no tensor's version.
+    kept = [each.to("cpu", copy=True) for each in homes]
+    try:
+        yield
+    finally:
+        for tensor, home, values in zip(tensors, homes, kept, strict=True):
+            assign(home, values)
+            if not is_sharded(tensor):  # The program may have assigned to `data`.
+                tensor.data = home

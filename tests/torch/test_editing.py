@@ -1,0 +1,199 @@
+"""A loop changes replicated tensors between two commits, in a declared block or outside one."""
+
+import contextlib
+import tempfile
+import threading
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+from swarmfill import ConfigError, NotReproducible, SwarmfillError, checkpoint
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from tests.torch.nodes import Job, whole
+from tests.torch.schemes.streaming import wait_for
+from tests.torch.support import bits, in_background, together
+from tests.worker.rescue_files import is_marked, rescue_files
+
+SCHEMES = {
+    "replica": Replica,
+    "diloco": lambda *built: DiLoCo(*built, inner_steps=2),
+    "streaming": lambda *built: StreamingDiLoCo(*built, inner_steps=2),
+}
+each_scheme = pytest.mark.parametrize("scheme", SCHEMES)
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
+    monkeypatch.setattr(tempfile, "tempdir", None)
+    folder.mkdir()
+    return folder
+
+
+class Tuned:
+    """A head on frozen weights that fill four blocks."""
+
+    def __init__(self, scheme):
+        self.model = nn.Sequential(nn.Linear(256, 256, bias=False), nn.Linear(256, 1))
+        self.frozen = nn.init.ones_(self.model[0].weight).requires_grad_(False)
+        optimizer = torch.optim.SGD(self.model[1].parameters(), 0.01)
+        self.replica = SCHEMES[scheme](self.model, optimizer)
+
+    def train(self, worker, steps):
+        end = worker.step + steps
+        while worker.step < end:
+            self.model(torch.full([256], 1e-3)).square().sum().backward()
+            worker.commit()
+
+
+def frozen_in(path):
+    return safetensors.torch.load_file(path)["model.0.weight"]
+
+
+@each_scheme
+def test_an_undeclared_edit_stops_by_name_and_leaves_a_file(configs, folder, scheme):
+    tuned = Tuned(scheme)
+    with (
+        pytest.raises(NotReproducible, match=r"in 'model\.0\.weight'.*editing\(undo=True\)"),
+        tuned.replica.found(configs[0]) as worker,
+    ):
+        tuned.train(worker, 4)
+        thread = getattr(tuned.replica, "_sync_thread", None)
+        with thread.held() if thread else contextlib.nullcontext():  # Not inside its `apply`.
+            tuned.frozen.data.mul_(3)
+        tuned.train(worker, 10_000)
+    (file,) = rescue_files(folder)
+    assert is_marked(file) and (frozen_in(file) == 3).all() and (tuned.frozen == 3).all()
+
+
+def test_a_teacher_that_the_loop_moves_through_data_is_refused(configs):
+    model, teacher = torch.nn.Linear(3, 1), torch.nn.Linear(3, 1)
+    replica = Replica(model, torch.optim.SGD(model.parameters()), extra={"teacher": teacher})
+    with replica.found(configs[0]) as worker, pytest.raises(NotReproducible):
+        for _ in range(20):
+            model(torch.ones(3)).backward()
+            worker.commit()
+            teacher.weight.data.lerp_(model.weight.data, 0.1)
+
+
+@each_scheme
+@pytest.mark.parametrize("rebinds", [False, True])
+def test_a_declared_edit_reaches_a_save_a_standby_and_a_joiner(configs, tmp_path, scheme, rebinds):
+    tuned, spare, late = (Tuned(scheme) for _ in configs)
+    with tuned.replica.found(configs[0]) as worker, spare.replica.standby(configs[1]) as standby:
+        waiting = in_background(standby.wait)
+        while standby.core.step < 5:
+            tuned.train(worker, 2)
+        with worker.editing():
+            if rebinds:
+                tuned.frozen.data = tuned.frozen * 3
+            else:
+                tuned.frozen.mul_(3)
+        assert (frozen_in(worker.save(tmp_path / "saved")) == 3).all()
+        goal = worker.core.step + 5
+        while standby.core.step < goal and not waiting.done():
+            tuned.train(worker, 2)
+        assert not waiting.done() and (spare.frozen == 3).all()
+        joining = in_background(late.replica.standby, configs[2])
+        while not joining.done():
+            tuned.train(worker, 2)
+        with joining.result():
+            assert (late.frozen == 3).all() and (tuned.frozen == 3).all()
+        standby.core.interrupt()
+        waiting.exception()
+
+
+def test_a_pair_of_replicas_edits_at_one_step(configs):
+    pair, here = [Tuned("replica"), Tuned("replica")], threading.Barrier(2)
+
+    def loop(at, worker):
+        pair[at].train(worker, 3 - worker.step)
+        here.wait(60)
+        with worker.editing():
+            pair[at].frozen.mul_(3)
+        pair[at].train(worker, 6 - worker.step)
+        return worker.statistics().reloads, bool((pair[at].frozen == 3).all())
+
+    assert together(configs, [each.replica for each in pair], loop) == [(0, True)] * 2
+
+
+@each_scheme
+def test_one_of_a_pair_evaluates_other_weights_and_gets_its_own_back(configs, scheme):
+    pair, done = [Tuned(scheme), Tuned(scheme)], threading.Barrier(2)
+
+    def loop(at, worker):
+        tuned = pair[at]
+        tuned.train(worker, 4)
+        if at:
+            before = bits(tuned.model[1].parameters())
+            with contextlib.suppress(KeyError), worker.editing(undo=True):
+                tuned.frozen.add_(0.1).sub_(0.05)
+                tuned.model[1].weight.data = torch.zeros(1, 256)
+                with pytest.raises(ValueError, match="Leave the `editing` block"):
+                    worker.commit()
+                raise KeyError
+            assert bits(tuned.model[1].parameters()) == before
+        if scheme != "replica" and worker.core.size > 1:
+            with pytest.raises(ConfigError, match="same step of the group"), worker.editing():
+                pass
+        tuned.train(worker, 20 - worker.step)
+        done.wait(60)
+        return worker.core.controls.mismatches, bool((tuned.frozen == 1).all())
+
+    assert together(configs, [each.replica for each in pair], loop) == [(0, True)] * 2
+
+
+def test_frozen_rows_that_are_swapped_during_a_sync_are_seen(configs):
+    (model := torch.nn.Linear(16, 16)).weight.requires_grad_(False)
+    replica = StreamingDiLoCo(model, torch.optim.SGD([model.bias]))
+    with replica.found(configs[0]):
+        replica.state.capture().watch()
+        model.weight.data[:2] = 0
+        capture = replica.state.capture()
+        assert capture.swapped() or capture.watch()()
+
+
+def test_a_swap_that_outlasts_syncs_reaches_no_checkpoint_and_costs_nothing(configs, tmp_path):
+    tuned, path = Tuned("streaming"), tmp_path / "pulled"
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        tuned.frozen.data[3:5] = 0
+        thread, step = tuned.replica._sync_thread, worker.core.step
+        with thread._changed:  # As when the others train on.
+            thread._send_at = lambda now: now if worker.core.step < step + 20 else now + 0.05
+            thread._changed.notify_all()
+        wait_for(lambda: worker.core.step >= step + 20)
+        del thread._send_at
+        with pytest.raises(SwarmfillError, match="Cannot save"):
+            worker.save(path)
+        pulling = in_background(checkpoint.pull, configs[1], path)
+        with contextlib.suppress(TimeoutError):
+            pulling.exception(1)
+        assert not path.exists()
+        tuned.frozen.data[3:5] = 1
+        while not pulling.done():
+            tuned.train(worker, 2)
+        tuned.train(worker, 4)
+        assert (frozen_in(path if path.exists() else worker.save(path)) == 1).all()
+        assert not worker.statistics().reloads
+
+
+def evaluating(config, scheme, kind):
+    job = Job(scheme, kind)
+    with job.replica.found(config) as worker:
+        job.step(worker)
+        before = [*map(whole, job.model.parameters())]
+        with pytest.raises(ConfigError, match="several ranks"), worker.editing():
+            pass
+        with worker.editing(undo=True), torch.no_grad():
+            for each in job.model.parameters():
+                each.add_(1)
+        assert [*map(whole, job.model.parameters())] == before
+        job.step(worker)
+
+
+@pytest.mark.parametrize(("scheme", "kind"), [("replica", "ddp"), ("streaming", "fsdp")])
+def test_each_rank_gets_its_rows_back(lab, scheme, kind):
+    lab.run(2, evaluating, lab.config("a"), scheme, kind)

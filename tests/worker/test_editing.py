@@ -1,0 +1,189 @@
+"""Arrays change only in `apply` or in a declared block, and plain values are free."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill import NotReproducible, SwarmfillError
+from swarmfill.group.events import Contribute
+from swarmfill.net.authority import throwaway_run
+from tests.ports import free_address
+from tests.worker.rescue_files import accepted, is_marked, rescue_files
+
+pytestmark = pytest.mark.timeout(120)
+
+VALUES = 1 << 15
+"""Each array fills two blocks."""
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    folder.mkdir()
+    return folder
+
+
+class Program:
+    def __init__(self, config):
+        arrays = {name: np.ones(VALUES, np.float32) for name in ("weights", "teacher")}
+        self.state, self._config = {**arrays, "rate": 0.5}, config
+
+    def enter(self, how=swarmfill.found, **options):
+        return how(self.state, self._apply, self._config, **options)
+
+    def _apply(self, update):
+        self.state["weights"] += np.float32(self.state["rate"])
+
+
+@pytest.fixture
+def programs(tmp_path):
+    first, keys = free_address(), throwaway_run(tmp_path / "keys", ["a", "b"])
+    a = swarmfill.Config(credentials=keys["a"], listen=first)
+    b = swarmfill.Config(credentials=keys["b"], listen="127.0.0.1:0", neighbors=[first])
+    return Program(a), Program(b)
+
+
+def in_background(work, *arguments):
+    return ThreadPoolExecutor(1).submit(work, *arguments)
+
+
+def train(worker, until):
+    while worker.step < until:
+        worker.commit(np.ones(1))
+
+
+def in_a_group(programs, loop):
+    """Each calls `loop` at step 3, which neither can pass without the other."""
+    here = threading.Barrier(len(programs))
+
+    def run(at, program):
+        options = {"how": swarmfill.join} if at else {"size": len(programs)}
+        with program.enter(**options) as worker:
+            train(worker, 3)
+            here.wait(60)
+            return loop(program.state, worker)
+
+    return [in_background(run, *each) for each in enumerate(programs)]
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_an_undeclared_edit_stops_by_name_and_is_kept_in_a_marked_file(programs, folder, size):
+    def loop(state, worker):
+        state["teacher"] *= 3
+        train(worker, 6)
+
+    for each in in_a_group(programs[:size], loop):
+        with pytest.raises(NotReproducible, match=r"in 'teacher' at step 3 .*worker.editing"):
+            each.result()
+    assert all((each.state["teacher"] == 3).all() for each in programs[:size])
+    assert list(map(is_marked, files := rescue_files(folder))) == [True] * size
+    assert swarmfill.restore(state := Program(None).state, accepted(files[0])) == 3
+    assert (state["teacher"] == 3).all() and (state["weights"] == 2.5).all()
+
+
+def test_an_edit_before_the_first_commit_is_one_too(programs):
+    with programs[0].enter() as worker, pytest.raises(NotReproducible, match="in 'teacher'"):
+        programs[0].state["teacher"] *= 3
+        train(worker, 1)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_declared_edit_and_a_plain_value_count(programs, size, caplog):
+    def loop(state, worker):
+        state["rate"] = 2.0
+        with worker.editing():
+            state["teacher"] = state["teacher"] * 3
+        train(worker, 4)
+        state["rate"] = 0.25
+        train(worker, 6)
+        return worker.statistics().reloads
+
+    assert [each.result() for each in in_a_group(programs[:size], loop)] == [0] * size
+    for state in (each.state for each in programs[:size]):
+        assert (state["teacher"] == 3).all() and (state["weights"] == 5).all()
+    assert "ERROR" not in caplog.text
+
+
+def test_a_flip_beside_a_new_plain_value_is_still_repaired(programs):
+    def loop(state, worker):
+        state["rate"] = 2.0
+        if worker.name == "b":
+            state["teacher"].view(np.uint32)[5] ^= 1
+        train(worker, 4)
+        here.wait(60)
+
+    here = threading.Barrier(2)
+    for each, program in zip(in_a_group(programs, loop), programs, strict=True):
+        each.result()
+        assert (program.state["teacher"] == 1).all() and (program.state["weights"] == 4.5).all()
+
+
+def test_a_standby_takes_the_only_trainers_declared_edit(programs):
+    trainer, spare = programs
+    with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
+        waiting = in_background(standby.wait)
+        while standby.step < 5:
+            train(worker, worker.step + 1)
+        with worker.editing():
+            trainer.state["teacher"] *= 3
+        goal = worker.step + 5
+        while standby.step < goal and not waiting.done():
+            train(worker, worker.step + 1)
+        assert not waiting.done() and (spare.state["teacher"] == 3).all()
+        standby.interrupt()
+        assert isinstance(waiting.exception(), swarmfill.WorkerClosed)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_block_seals_neither_an_earlier_change_nor_its_own_failure(programs, fails):
+    state = programs[0].state
+    with programs[0].enter() as worker:
+        state["teacher"][:2] += not fails
+        with contextlib.suppress(KeyError), worker.editing():
+            state["weights"] *= 3
+            if fails:
+                raise KeyError
+        with pytest.raises(NotReproducible, match="with no update"):
+            train(worker, 1)
+
+
+def test_a_block_takes_no_commit(programs):
+    with programs[0].enter() as worker:
+        with worker.editing(), pytest.raises(ValueError, match="Leave the `editing` block"):
+            train(worker, 1)
+        train(worker, 1)
+
+
+def test_a_save_takes_a_plain_value_and_an_edit_but_no_other_change(programs, tmp_path, folder):
+    state, path = programs[0].state, tmp_path / "checkpoint"
+    with programs[0].enter() as worker:
+        train(worker, 2)
+        with worker.editing():
+            state["teacher"] *= 3
+        state["rate"] = 2.0
+        worker.save(path)
+        state["weights"][0] = 7
+        with pytest.raises(SwarmfillError, match="Cannot save: the state changed in 'weights'"):
+            worker.save(path)
+    swarmfill.restore(saved := Program(None).state, path)
+    assert (saved["teacher"] == 3).all() and (saved["weights"] == 2).all()
+    assert list(map(is_marked, rescue_files(folder))) == [True]
+
+
+def test_a_lone_worker_puts_back_a_bit_that_flips_while_it_waits_for_its_update(programs):
+    with programs[0].enter() as worker:
+        tell = worker._engine.sidecar.tell
+
+        def flip_after_the_gradient(command):
+            if isinstance(command, Contribute) and command.step == 2:
+                programs[0].state["teacher"].view(np.uint32)[5] ^= 1
+            tell(command)
+
+        worker._engine.sidecar.tell = flip_after_the_gradient
+        train(worker, 5)
+    assert (programs[0].state["teacher"] == 1).all()
