@@ -36,6 +36,9 @@ class End:
     def advertisers(self, address):
         return ()
 
+    def incarnation_at(self, address):
+        return None
+
 
 def numbered(number):
     return Envelope(b"run", 1, Probe(number, 0))

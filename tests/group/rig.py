@@ -16,10 +16,10 @@ from swarmfill.net.listener import Listener
 class Worker:
     """Contributes its number, weighted by its number, whenever it has a rank."""
 
-    def __init__(self, credentials, number, values=1000):
+    def __init__(self, credentials, number, values=1000, advertised=None):
         self.number, self.credentials, self.values = number, credentials, values
         self.listener = Listener("127.0.0.1:0", self.credentials)
-        self.address = f"127.0.0.1:{self.listener.port}"
+        self.address = advertised or f"127.0.0.1:{self.listener.port}"
         self.notices, self.steps = [], {}
         self.standing, self.step = None, 0
         region = "eu" if number % 3 else "us"
@@ -70,9 +70,9 @@ class Group:
         self.keys = {name: Credentials.load(each) for name, each in folders.items()}
         self.workers = []
 
-    def add(self):
+    def add(self, advertised=None):
         number = len(self.workers) + 1
-        self.workers.append(Worker(self.keys[f"w{number}"], number, self.values))
+        self.workers.append(Worker(self.keys[f"w{number}"], number, self.values, advertised))
         return self.workers[-1]
 
     async def until(self, condition):

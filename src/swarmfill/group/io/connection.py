@@ -79,6 +79,8 @@ class Connection:
         self.link, self.address, self.streams, self._deliver = link, address, streams, deliver
         self.opened_at = self.knocked_at = self._refreshed_at = now = time.monotonic()
         self.was_accepted = False
+        self.incarnation = 0
+        """Its peer's when it greeted, which tells that process from any other."""
         self.aside: Envelope | None = None
         """The last that was to overtake it. A peer that cannot be dialled comes to fetch it."""
         self._largest_bytes = 0

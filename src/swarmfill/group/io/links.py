@@ -10,11 +10,12 @@ import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Coroutine
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 import msgspec
 
 from swarmfill.errors import ConfigError, ProtocolError
+from swarmfill.group.failure_detector import is_one_process
 from swarmfill.group.io import detours, dialing
 from swarmfill.group.io.connection import Connection
 from swarmfill.group.io.early import Early, holding
@@ -27,6 +28,8 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import HANDSHAKE_S, WARM_S, Link, TurnedAway, dial, report_failure
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _WAITING_MESSAGES = 64
 _CROSSED_S = 2.0
@@ -41,6 +44,8 @@ _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
 _BULK_BYTES = 4 << 10
 """Heartbeats bring less than this between two surveys."""
 _REMEMBERED_REFUSALS = 1000
+_NAMESAKE = "#namesake"
+"""A second live process with one name and one address is known by that address and this label."""
 
 
 class Hello(Message, frozen=True):
@@ -83,12 +88,17 @@ class Receiver(Protocol):
     def advertisers(self, address: str) -> Collection[str]:
         """Who is known to advertise it. Anybody may answer at another, such as a neighbor's."""
 
+    def incarnation_at(self, address: str) -> int | None:
+        """That of the member with this address, if there is one."""
+
 
 class Links:
     def __init__(self, credentials: Credentials, address: str, receiver: Receiver) -> None:
         self._credentials, self._address, self._receiver = credentials, address, receiver
         self._open: dict[str, list[Connection]] = {}
         self._served: set[Connection] = set()
+        self._shared: set[str] = set()
+        """The addresses that have a namesake's link too."""
         self._streams: dict[str, Streams] = {}
         self._counted: dict[object, tuple[int, int]] = {}
         """The bytes that each link or set of streams had sent and received at the last survey."""
@@ -105,6 +115,9 @@ class Links:
         """Best effort: the protocol repairs any loss."""
         if self._closed:
             return
+        self._follow_members()
+        if address.endswith(_NAMESAKE) and address not in self._open:
+            return  # A dial might reach the member instead.
         if isinstance(envelope.body, Aside):
             for connection in self._open.get(address, [])[:1]:
                 connection.aside = envelope
@@ -236,15 +249,50 @@ class Links:
                 "%s advertises %s, which is %s's address.", link.peer.name, hello.address, holder
             )
             return
-        for earlier in list(self._open.get(hello.address, ())):
+        address = self._address_for(hello, link.peer.name)
+        for earlier in self._links_at(hello.address):
             # A peer dials only when it has no link, so an old one is dead at its end.
-            if time.monotonic() - earlier.opened_at > _CROSSED_S:
+            is_own = is_one_process(earlier.incarnation, hello.incarnation)
+            is_old = time.monotonic() - earlier.opened_at > _CROSSED_S
+            if is_old and (is_own or earlier.address == address):
                 self.on_lost(earlier.link.peer.name)
                 earlier.abort()
                 self._remove(earlier)
         if hello.joining:
             link.hasten()
-        await self._serve(link, hello.address, hello)
+        await self._serve(link, address, hello)
+
+    def _links_at(self, address: str) -> list[Connection]:
+        return [*self._open.get(address, ()), *self._open.get(address + _NAMESAKE, ())]
+
+    def _address_for(self, hello: Hello, name: str) -> str:
+        """A new process does not displace a live one, such as its predecessor in another container.
+
+        Both keep their links, and the log decides which of them is the member.
+        """
+        for other in self._open.get(hello.address, ()):
+            is_live = time.monotonic() - other.link.last_heard < _CROSSED_S
+            is_other = other.incarnation and not is_one_process(
+                other.incarnation, hello.incarnation
+            )
+            if is_live and is_other and other.link.peer.name == name:
+                self._shared.add(hello.address)
+                return hello.address + _NAMESAKE
+        return hello.address
+
+    def _follow_members(self) -> None:
+        """The plain address leads to the member, so namesakes change places at an admission."""
+        for address in [*self._shared]:
+            if not (second := self._open.get(label := address + _NAMESAKE)):
+                self._shared.remove(address)
+                continue
+            member = self._receiver.incarnation_at(address)
+            if member is not None and is_one_process(member, second[0].incarnation):
+                _swap(self._open, address, label)
+                _swap(self._streams, address, label)
+                for each in (address, label):
+                    for connection in self._open.get(each, ()):
+                        connection.address = each
 
     def _holder(self, address: str, claimant: str) -> str | None:
         """Another worker that is alive at this address, and must not be displaced."""
@@ -308,9 +356,10 @@ class Links:
 
     def _take_errand(self, link: Link, errand: Errand) -> Connection | None:
         """Returns the link that it has overtaken. Without one, the errand is ignored."""
-        for connection in self._open.get(errand.address, ()):
-            if connection.link.peer.name == link.peer.name:
-                self._receiver.on_message(errand.address, link.peer.name, errand.envelope, b"")
+        for connection in self._links_at(errand.address):
+            is_own = is_one_process(connection.incarnation, errand.envelope.incarnation)
+            if is_own and connection.link.peer.name == link.peer.name:
+                self._receiver.on_message(connection.address, link.peer.name, errand.envelope, b"")
                 return connection
         return None
 
@@ -330,6 +379,7 @@ class Links:
 
     def _deliver(self, connection: Connection, message: Envelope, payload: Payload) -> None:
         self.traffic.messages_received += 1
+        self._follow_members()
         self._receiver.on_message(connection.address, connection.link.peer.name, message, payload)
 
     def _add(self, connection: Connection) -> None:
@@ -380,12 +430,19 @@ class Links:
                     self._receiver.on_disconnected(connection.address, refused)
 
     def _greeted(self, connection: Connection, hello: Hello) -> None:
-        if hello.address != connection.address:
+        name, connection.incarnation = connection.link.peer.name, hello.incarnation
+        address = connection.address if connection.was_accepted else self._address_for(hello, name)
+        if address != connection.address:
             self._remove(connection)
-            detours.note(connection.address, hello.address)
-            self._receiver.on_introduced(connection.address, hello.address)
-            connection.address = hello.address
-            connection.streams = self._streams_to(hello.address)
+            if hello.address != connection.address:
+                detours.note(connection.address, hello.address)
+                self._receiver.on_introduced(connection.address, address)
+            connection.address, connection.streams = address, self._streams_to(address)
             self._add(connection)
         connection.streams.greeted(hello.token)
-        self._receiver.on_greeted(hello.address, connection.link.peer.name, hello)
+        self._receiver.on_greeted(connection.address, name, hello)
+
+
+def _swap(table: dict[str, T], first: str, second: str) -> None:
+    moved = {second: table.pop(first, None), first: table.pop(second, None)}
+    table |= {key: value for key, value in moved.items() if value is not None}

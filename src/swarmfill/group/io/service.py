@@ -314,6 +314,10 @@ class GroupService:
     def advertisers(self, address: str) -> set[str]:
         return self._node.advertisers(address)
 
+    def incarnation_at(self, address: str) -> int | None:
+        members = view.members.values() if (view := self._node.view) else ()
+        return next((each.incarnation for each in members if each.address == address), None)
+
     # What the exchanger calls.
 
     def announce(self, exchange: Exchange, address: str, shipping: Shipping) -> None:
