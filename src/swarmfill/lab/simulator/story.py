@@ -37,7 +37,7 @@ def play(
     chance = random.Random(f"story {seed}")
     kind = chance.choices(("calm", "loss", "hang", "crowd", "storm"), (10, 10, 2, 10, 68))[0]
     kind = "swarm" if swarm else kind
-    if cuts or (kind == "storm" and random.Random(f"routes {seed}").random() < 0.06):
+    if cuts or (kind == "storm" and random.Random(f"cut {seed}").random() < 0.06):
         kind = "routes"
     layout = random.Random(f"labs {seed}")
     walled = kind == "storm" and layout.random() < 0.3
