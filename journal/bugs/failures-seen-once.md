@@ -1,4 +1,4 @@
-# Four failures were each seen once, and never traced
+# Three failures were each seen once, and never traced
 
 Subject: Views. Rank 3. Open.
 
@@ -9,6 +9,7 @@ Subject: Views. Rank 3. Open.
 | [A heal under torchft failed](torchft-other-replicas-wasted.md) on a loaded machine, and its output was not kept. | It then passed 32 of 32 runs. |
 | After `tune`, [one multipath route lacked its window](../flaky-tests.md). | It did not repeat in over 200 runs. The assertion now prints what `ip` answered. |
 | A stopped trainer [died of SIGHUP](../independent-check.md) as the shell that had started it ended. | The check's clients now have their own process sessions, and it has not recurred. Linux sends that signal to a newly orphaned process group with a stopped member, which fits, but that was not confirmed. |
-| In 1 of 560 tests with random delays, one of a pair stayed in `commit` after a handover. No log was kept. | It may have [missed the end](member-misses-the-end-of-a-handover.md). Twelve pairs with one trainer held up for 0.3 to 7 s at each step all ended well. |
+
+A fourth, in which a worker stayed in `commit` after a handover, [has been traced](starved-member-stays-in-commit.md).
 
 **Test.** None is marked, since none can be reproduced. The tests that met them still run unmarked, and a mark would only hide the next failure, whose output is what is missing.

@@ -135,6 +135,21 @@ def test_a_member_that_has_missed_the_end_exits_once_the_run_has_gone_on(run):
     run.logged("c", "HandedOver: ")
 
 
+def test_a_member_that_has_missed_the_end_exits_if_the_copy_is_in_its_own_folder(run):
+    """The others have saved and gone, and nobody starts them again."""
+    start(run, *NAMES, handover_folder=str(run.folder / "kept"))
+    run.logged("c", "trains with 3")
+    eventually(lambda: run.members("c", "voter") == [True] * 3)
+    request = wire.HandOver(run.status("c")["group"]["run"], Handover(("a",), 0, 0))
+    os.killpg(run.jobs["c"].pid, signal.SIGSTOP)
+    eventually(lambda: run.members("a") == ["a", "b"])
+    operator = Credentials.load(run.folder / "operator")
+    asyncio.run(wire.ask(run.addresses["a"], operator, request, wire.Ended, 600))
+    assert [run.jobs[name].wait() for name in "ab"] == [1, 1]
+    os.killpg(run.jobs["c"].pid, signal.SIGCONT)
+    run.logged("c", "HandedOver: .* missed the end")
+
+
 def test_a_worker_that_is_meant_for_the_next_run_waits_for_it(run):
     for name in NAMES:
         (run.folder / name / "drains").touch()

@@ -7,7 +7,7 @@ import contextlib
 import logging
 import random
 import shutil
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from swarmfill.config import Config
 from swarmfill.descent import Origin, label, line_of, succeeds
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.events import MAX_NAMED, Outlived
+from swarmfill.group.events import MAX_NAMED, Outlived, Stage
 from swarmfill.group.io.service import GroupService
 from swarmfill.group.log.records import View
 from swarmfill.group.node.status import GroupStatus
@@ -112,17 +112,27 @@ async def watch_for_missed_end(
     config: Config, credentials: Credentials, group: GroupService, tell: Callable[[Outlived], None]
 ) -> None:
     """All that hold the last record exit at once, so a latecomer sees only a lost majority."""
-    while True:
-        await asyncio.sleep(_ASK_S)
-        if not (own := group.status()).run or own.stall_cause not in STOPPED_FOR_GOOD:
-            continue
+
+    async def ask_others(own: GroupStatus) -> int:
         known = sorted({*config.neighbors, *(each.address for each in own.members)})
         asked = random.sample(known, min(len(known), MAX_NAMED))
-        with contextlib.suppress(SwarmfillError):
-            _, answers = await looking.glance(asked, credentials, lambda _: False)
-            steps = [_handed_over_at(own, each) for each in answers.values()]
-            if (step := max(steps, default=-1)) >= own.step and group.status().run == own.run:
-                tell(Outlived(step))
+        _, answers = await looking.glance(asked, credentials, lambda _: False)
+        return max((_handed_over_at(own, each) for each in answers.values()), default=-1)
+
+    async def read_folder(own: GroupStatus) -> int:
+        if own.handover is Stage.ENDED:
+            return -1  # Its trainer has yet to save a copy of its own.
+        return await asyncio.to_thread(notes.shared_copy_step, config, own.run)
+
+    async def watch(find_copy: Callable[[GroupStatus], Awaitable[int]]) -> None:
+        while True:
+            await asyncio.sleep(_ASK_S)
+            if (own := group.status()).run and own.stall_cause in STOPPED_FOR_GOOD:
+                with contextlib.suppress(OSError, SwarmfillError):
+                    if (step := await find_copy(own)) >= own.step and group.status().run == own.run:
+                        tell(Outlived(step))
+
+    await asyncio.gather(watch(ask_others), watch(read_folder))  # The folder's mount may hang.
 
 
 def _handed_over_at(own: GroupStatus, answer: looking.Answer) -> int:

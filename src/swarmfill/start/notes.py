@@ -210,6 +210,12 @@ def shared(config: Config) -> dict[Path, Note]:
     return notes
 
 
+def shared_copy_step(config: Config, run: str) -> int:
+    """The step of a copy that this run's handover has left in the `handover_folder`, or -1."""
+    notes = ((folder, note) for folder, note in shared(config).items() if note.run == run)
+    return max((note.step for folder, note in notes if (folder / note.file).is_file()), default=-1)
+
+
 def begin(folder: Path, note: Note) -> None:
     """Stores the note of a new handover. One of the same run stays, since it may hold a vote."""
     folder.mkdir(parents=True, exist_ok=True)

@@ -25,9 +25,9 @@ async def descent_of_recovery(
     addresses = (*(each.address for each in stopped.members), *config.neighbors)
     _, answers = await looking.glance(addresses, credentials, lambda _: False)
     waiters, states = looking.waiters_in(answers), looking.states_in(answers)
-    shared = {at: each for at, each in notes.shared(config).items() if each.run == stopped.run}
+    shared = any(each.run == stopped.run for each in notes.shared(config).values())
     votes = any(isinstance(x, wire.Candidate) and _follows(x, stopped) for x in answers.values())
-    is_saved = any((folder / each.file).is_file() for folder, each in shared.items())
+    is_saved = notes.shared_copy_step(config, stopped.run) >= 0
     if votes or is_saved or has_ended(stopped, waiters):
         require_no_handover(Stage.ENDED, False)
     heard = (each for each in looking.notes_in(answers) if not each.is_provisional)
