@@ -15,6 +15,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 
 | rank | bug | status |
 | --- | --- | --- |
+| 1 | [A failed route between two regions started a duel of leaders](failed-route-starts-a-duel.md) | Fixed |
 | 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
 | 1 | [A hung trainer that inherited the run counted as another copy](hung-heir-counts-as-a-copy.md) | Fixed |
 | 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
@@ -117,7 +118,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Fixed |
 | 3 | [The only open member could not come back if it was too far behind to replay](open-member-too-far-behind-cannot-return.md) | Fixed |
 | 3 | [Two busy trainers of three lost their votes after 5 s](busy-majority-loses-its-votes.md) | Fixed |
-| 3 | [Two live workers with one certificate and one address break each other's links](namesakes-at-one-address.md) | Open |
+| 3 | [Two live workers with one certificate and one address broke each other's links](namesakes-at-one-address.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
@@ -197,7 +198,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
 | 2 | [A flip in a float32 sum that passed for rounding was applied by every worker](slight-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
-| 2 | [A flipped bit passes for the program's own change](flip-passes-for-the-programs-change.md) | Limit |
+| 2 | [A flipped bit passed for the program's own change](flip-passes-for-the-programs-change.md) | Fixed |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
 | 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Fixed |
@@ -244,7 +245,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
-| 2 | [Under streaming, a swap of frozen weights that outlasts a sync passes for a change](frozen-swap-outlasts-a-sync.md) | Limit |
+| 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
@@ -288,7 +289,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
-| 3 | [Sound standbys all stop after their only trainer's bit has flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Open |
+| 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Fixed |
@@ -526,6 +527,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
 | 3 | [A machine that had missed the run after a handover blocked its restore](pending-note-blocks-a-restore.md) | Fixed |
+| 3 | [A member that had missed a handover stayed in `commit` beside its saved copy](starved-member-stays-in-commit.md) | Fixed |
 | 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Fixed |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
 | 3 | [A provisional note blocked a restore after all had died in a drain](death-in-a-drain-blocks-the-restore.md) | Fixed |
@@ -702,8 +704,9 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
-| 2 | [A third party's optimizer that has stepped before, and copies the weights, is zeroed by a reset](used-optimizer-with-copies-is-zeroed.md) | Limit |
+| 2 | [A third party's optimizer that has stepped before, and copies the weights, is zeroed by a reset](used-optimizer-with-copies-is-zeroed.md) | Fixed |
 | 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Closed |
+| 2 | [A weight that a mask held still got its neighbors' rounding noise](masked-weights-get-noise.md) | Fixed |
 | 2 | [A wild worker counted in full while the others were on their first step](slow-first-steps-let-a-wild-worker-in.md) | Fixed |
 | 2 | [A worker that starts in a small outage loses the samples that `collate_fn` drops](newcomer-drops-nones-in-an-outage.md) | Fixed |
 | 2 | [A worker that trained inside an `except` clause got a sound batch given up when it left](handled-exception-bans-a-sound-batch.md) | Fixed |
@@ -797,6 +800,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`betas` stayed where `CyclicLR` had left them once it was replaced](betas-stay-after-cyclic.md) | Fixed |
 | 3 | [A DiLoCo run whose trainers all hung looked healthy](hung-diloco-run-looks-healthy.md) | Fixed |
 | 3 | [A DiLoCo worker that had missed a round crashed if its loop called `unscale_`](paused-worker-cannot-unscale.md) | Fixed |
+| 3 | [A buffer of packed four-bit floats crashed the adapter](packed-buffer-crashes-found.md) | Fixed |
 | 3 | [A buffer that resizes itself crashed the first forward pass under DiLoCo](resizing-buffer-crashes-under-diloco.md) | Fixed |
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
@@ -811,11 +815,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A member that lagged kept its batches while all others idled](lagging-member-keeps-its-batches.md) | Fixed |
 | 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
 | 3 | [A new batch size came late, or left batches of one sample](restore-cuts-batches-into-scraps.md) | Fixed |
+| 3 | [A pause or a long first step took half the state again, which nothing budgeted](pause-takes-unbudgeted-memory.md) | Fixed |
 | 3 | [A replacement's work counted in no sync for up to 64 steps](replacement-idle-for-half-a-round.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A restore refused an unchanged program's rotary table](restore-refuses-an-unchanged-programs-buffers.md) | Fixed |
 | 3 | [A restore with a new rate decayed an added group from the run's first step](new-rate-decays-an-added-group-from-the-start.md) | Fixed |
+| 3 | [A router's bias in a frozen Parameter ended every worker](moved-frozen-parameter-ends-the-run.md) | Fixed |
 | 3 | [A run that was restored with fewer epochs could never end](fewer-epochs-never-end.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
@@ -844,6 +850,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
 | 3 | [Under streaming, a slow batch was taken from its trainer just as that had finished it](slow-batch-is-taken-as-it-ends.md) | Fixed |
+| 3 | [Unfreezing a layer under DiLoCo ended every worker, each with a changed state](unfrozen-layer-ends-a-diloco-run.md) | Fixed |
 | 3 | [With a sampler, `join` waited up to two syncs for its first batches](join-waits-for-a-lease.md) | Fixed |
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
@@ -853,13 +860,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
 | 4 | [A streaming worker that is paused near the end may report a later last step](paused-worker-ends-at-another-step.md) | Open |
 | 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Limit |
-| 4 | [A weight that a mask holds still gets its neighbors' rounding noise](masked-weights-get-noise.md) | Open |
-| 4 | [A write through `.data` that every worker makes may never raise](data-write-on-every-worker-is-not-refused.md) | Limit |
+| 4 | [A write through `.data` that every worker made might never raise](data-write-on-every-worker-is-not-refused.md) | Fixed |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
 | 4 | [After a restore with a new batch size, streaming's last round leaves short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
+| 4 | [At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise](two-bits-move-masked-weights.md) | Open |
 | 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
@@ -1109,9 +1116,9 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
-| 3 | [Four failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [Many links that slow down at once cost a large group a minute of slow training](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
+| 3 | [Three failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
