@@ -10,10 +10,10 @@ import pytest
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.net import revocation
+from swarmfill.start import calls
 from swarmfill.state import tree
 from swarmfill.transfer.fetch import steps
 from swarmfill.worker import notice
-from swarmfill.worker.saving import starts
 from tests.seeds import seed_everything
 
 # A failed assertion in a support module then shows its values, as one in a test does.
@@ -66,7 +66,7 @@ def same_start():
     seed_everything()
     for remembered in (ancestry._records, notice._open, revocation.restored, tree._began_as):
         remembered.clear()
-    starts._declared.clear()
+    calls._declared.clear()
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)  # The models are tiny, and a pool would only starve other tests.
 

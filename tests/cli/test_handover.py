@@ -27,14 +27,15 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
 from swarmfill.start import notes
+from swarmfill.start.calls import Ways, enter
 from swarmfill.start.notes import Note
-from swarmfill.start.voting import Voter
+from swarmfill.start.runner import Means
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import handover
-from swarmfill.worker.saving.resuming import Ways, enter
 from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, start, start_voters
 from tests.cli.handovers import run as run
 from tests.cli.site import eventually
+from tests.start.voters import StoredVoter
 
 command = importlib.import_module("swarmfill.cli.handover")
 
@@ -337,11 +338,11 @@ def test_a_vote_that_a_founder_may_have_used_is_not_given_again(tmp_path):
         dataclasses.replace(x, founder_wait_s=600) for x in (pair.founder, pair.other)
     )
 
-    def fail(config):
+    def fail(config, start):
         raise ConnectionError
 
     with ThreadPoolExecutor() as pool:
-        voting = pool.submit(enter, voter, Ways(None, lambda *_: None, None, fail))
+        voting = pool.submit(enter, voter, Ways(Means(), fail))
         with swarmfill.join(pair.state(), id, founder), pytest.raises(ConnectionError):
             voting.result()
     for note in tmp_path.glob("kept/*/handover.json"):  # The founder's folder is out of reach too.
@@ -353,12 +354,12 @@ def test_a_vote_that_a_founder_may_have_used_is_not_given_again(tmp_path):
 
 
 def test_a_worker_votes_for_one_founder_only_even_after_a_restart(tmp_path):
-    credentials = Credentials.load(throwaway_run(tmp_path, ["c"])["c"])
-    notes.begin(tmp_path, Note("copy", "ab", 9, "a", (), 3, 8, "mean", trained=True))
+    keys = throwaway_run(tmp_path, ["c"])["c"]
+    config = swarmfill.Config(credentials=keys, handover_folder=tmp_path)
+    notes.begin(tmp_path / "worker-c", Note("copy", "ab", 9, "a", (), 3, 8, "mean", trained=True))
 
     def votes_for(name, term):
-        voter = Voter(tmp_path, notes.read(tmp_path), credentials, has_copy=True)
-        return voter.backs(wire.Candidate("ab", name, term))
+        return StoredVoter(config).backs(wire.Candidate("ab", name, term))
 
     assert [votes_for("a", 0), votes_for("b", 1), votes_for("a", 2)] == [True, False, True]
 

@@ -14,10 +14,11 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.descent import Descent, Origin
 from swarmfill.group.events import Handover, Stage, Standing
 from swarmfill.ops import handover as sidecar
-from swarmfill.start import notes
+from swarmfill.start import calls, notes
+from swarmfill.start.runner import Means
 from swarmfill.state.tree import Tree
 from swarmfill.worker import restarting
-from swarmfill.worker.saving import handover, resuming, starts
+from swarmfill.worker.saving import handover
 from swarmfill.worker.saving.saver import Saver
 from tests.ops.statuses import report_of, status_of
 from tests.start.stage import Machine, wait_for
@@ -221,12 +222,11 @@ class Job:
             linger()
             return step
 
-        def found(step):
-            held = held_at(step)
-            descent = starts.under_way(config).descent_from(held)
-            self.begin(held and self.runs[held.run], step, descent, [name])
+        def found(config, start, note):
+            held = held_at(at := note.step if note else step)
+            self.begin(held and self.runs[held.run], at, start.descent_from(held), [name])
 
-        def join(config=None):
+        def join(config, start):
             linger()
             if not self.live:
                 raise swarmfill.JoinRefused("there is no run")
@@ -238,6 +238,5 @@ class Job:
         if founds or swarmfill.should_restore(config, self.file(name)):
             step = restore(self.file(name)) if self.runs else 0
         linger()
-        own = join if step is None else lambda: found(step)
-        ways = own, restore, lambda _, note: found(note.step), join, None, step, restarting.own_port
-        resuming.enter(config, resuming.Ways(*ways, held_at))
+        means = Means(restarting.own_port, None, restore, held_at)
+        calls.enter(config, calls.Ways(means, join, found, step))

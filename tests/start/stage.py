@@ -16,9 +16,9 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import trust, wire
-from swarmfill.start import election, restart, take_over, voting
+from swarmfill.start import calls, runner, take_over, threads
 from swarmfill.worker import restarting
-from swarmfill.worker.saving import saver, starts
+from swarmfill.worker.saving import saver
 
 _EPOCH_S = 1.7e9
 _machine = contextvars.ContextVar("machine")
@@ -189,17 +189,20 @@ def install(patch, loop, machines, dice):
             revocations=SimpleNamespace(entries=()),
         )
 
-    clock = SimpleNamespace(time=lambda: _EPOCH_S + loop.time() + _machine.get().skew_s)
-    for module in election, restart, saver, take_over, voting:
+    def wall_s():
+        return _EPOCH_S + loop.time() + _machine.get().skew_s
+
+    clock = SimpleNamespace(time=wall_s, monotonic=loop.time)
+    for module in runner, saver, take_over:
         patch.setattr(module, "time", clock)
-    patch.setattr(restart, "secrets", SimpleNamespace(randbits=dice.getrandbits))
+    patch.setattr(runner, "secrets", SimpleNamespace(randbits=dice.getrandbits))
     patch.setattr(wire, "ask", ask)
     patch.setattr(trust, "exchange", lambda *_: delay())
     patch.setattr(restarting, "own_port", own_port)
-    patch.setattr(starts, "run", wait_for)
-    patch.setattr(starts, "in_background", in_background)
-    patch.setattr(starts, "alongside", alongside)
-    patch.setattr(starts, "_declared", {})
+    patch.setattr(threads, "run", wait_for)
+    patch.setattr(threads, "in_background", in_background)
+    patch.setattr(threads, "alongside", alongside)
+    patch.setattr(calls, "_declared", {})
     patch.setattr(ancestry, "_records", [])
     patch.setattr(Credentials, "load", credentials)
     patch.setattr(files, "sync", bool)

@@ -1,7 +1,7 @@
 """A person's choice of an earlier state is waited for, and is never undone in silence."""
 
-import asyncio
 import dataclasses
+import threading
 import time
 
 import numpy as np
@@ -10,24 +10,25 @@ import pytest
 import swarmfill
 from swarmfill.ops import wire
 from swarmfill.start import notes
-from swarmfill.worker import restarting
-from swarmfill.worker.saving import starts
+from tests.cli.site import eventually
 from tests.ops.runs import run as run
 from tests.ports import free_address
 from tests.start.waiters import StillWaiting
 from tests.start.waiters import alone as alone
 
 
-def test_a_machine_that_goes_back_says_so_until_it_has_founded(tmp_path, monkeypatch):
-    async def hear(*_):
-        words.append(1)
-        start.is_over = len(words) == 3
+def test_a_machine_that_goes_back_says_so_until_it_has_founded(run, monkeypatch):
+    async def hear(addresses, credentials, request, *_):
+        words.append(request.founds)
 
-    words, start = [], starts.Start(is_chosen=True)
+    words, config = [], dataclasses.replace(run.config("a"), founder_wait_s=1)
     monkeypatch.setattr(wire, "ask_all", hear)
-    config = swarmfill.Config(credentials=tmp_path, founder_wait_s=1)
-    asyncio.run(restarting._announce(config, None, start))
-    assert start.is_over
+    before = {*threading.enumerate()}
+    assert swarmfill.should_found(config)
+    (announcer,) = (x for x in {*threading.enumerate()} - before if x.name == "swarmfill-start")
+    eventually(lambda: words[:3] == [True] * 3)
+    swarmfill.found({}, id, config).close()
+    eventually(lambda: not announcer.is_alive())
 
 
 def test_a_closed_jobs_founder_does_not_found_within_the_handovers_wait(run, tmp_path):

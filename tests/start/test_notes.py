@@ -16,14 +16,13 @@ from msgspec.structs import replace
 
 import swarmfill
 from swarmfill.descent import Origin, choosing, continuing
-from swarmfill.net.credentials import Credentials
 from swarmfill.ops import handover, looking, wire
 from swarmfill.start import notes
 from swarmfill.start.recovering import descent_of_recovery
 from swarmfill.start.take_over import TakeOver
-from swarmfill.start.voting import Voter
 from tests.checkpoint.folders import run_id
 from tests.ops.runs import run as run
+from tests.start.voters import StoredVoter
 
 RUN = run_id("r").hex()
 NOTE = notes.Note("copy", RUN, 9, "a", (), 3, 8, "mean", True, electors=(*"abc",), heirs=(*"abc",))
@@ -35,8 +34,8 @@ def site(run, tmp_path):
         return swarmfill.Config(credentials=run.keys[name], handover_folder=tmp_path / "kept")
 
     def voter(name, has_copy=True, note=NOTE):
-        notes.begin(folder := notes.folder_of(config(name), name), note)
-        return Voter(folder, notes.read(folder), Credentials.load(run.keys[name]), has_copy)
+        notes.begin(notes.folder_of(config(name), name), note)
+        return StoredVoter(config(name), has_copy)
 
     def take_over(name, forces=False):
         command = TakeOver(config(name), voter(name).credentials, forces)
@@ -83,7 +82,7 @@ def test_take_over_keeps_a_vote_that_was_cast_while_it_looked(site):
     assert votes(site.voter("b"), site.voter("a"))
     command.do()
     assert votes(site.voter("c"), heir := site.voter("b"))
-    assert heir.votes_missing(heir.note) == 1
+    assert heir.votes_missing == 1
 
 
 @pytest.mark.parametrize("forces", [False, True])
@@ -99,9 +98,9 @@ def test_take_over_does_not_revive_a_note_that_was_used_while_it_looked(site, fo
 def test_a_force_lapses_with_time_and_once_the_run_has_gone_on(site):
     site.take_over("b", forces=True).do()
     now_s = (forced := site.voter("b")).note.force.at_ms / 1000
-    assert forced.has_won(forced.note, now_s) and not forced.has_won(forced.note, now_s + 3601)
+    assert forced.has_won(now_s) and not forced.has_won(now_s + 3601)
     forced.weigh([wire.Saved(run_id("s"), 99, int(now_s * 1000) + 5, continuing(NOTE.origin))])
-    assert not forced.has_won(forced.note, now_s)
+    assert not forced.has_won(now_s)
 
 
 def test_updates_take_turns_where_the_file_system_has_no_locks(site, monkeypatch):
@@ -136,14 +135,14 @@ def test_a_founder_that_was_replaced_on_disk_no_longer_wins(site):
     site.voter("c").change(lambda note: replace(note, term=forced.note.term))
     site.take_over("c").do()
     forced.weigh([])
-    assert not forced.has_won(forced.note, now_s)
+    assert not forced.has_won(now_s)
 
 
 @pytest.mark.parametrize("note", [NOTE, replace(NOTE, founder="", term=notes.PROVISIONAL)])
 def test_a_founder_with_no_copy_passes_its_role_on_and_votes(site, note):
     first, heir = site.voter("a", has_copy=False, note=note), site.voter("b")
     assert not votes(heir, first) and votes(first, heir)
-    assert heir.has_won(heir.note, 0)
+    assert heir.has_won(0)
 
 
 def test_a_member_that_was_dropped_before_the_end_has_no_vote(site):

@@ -7,7 +7,6 @@ import random
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -17,8 +16,10 @@ import swarmfill
 from swarmfill.checkpoint import ancestry
 from swarmfill.descent import continuing
 from swarmfill.ops import looking
-from swarmfill.ops.wire import Empty, Saved
-from swarmfill.start import choosing, notes, restart
+from swarmfill.ops.wire import AskEmpty, Empty, Saved
+from swarmfill.start import answering, by_list, choosing, notes, rules
+from swarmfill.start.actions import Found, Wait
+from swarmfill.start.facts import Asks, Call, Facts, Sight, Storage
 from swarmfill.state.tree import Tree
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -264,25 +265,32 @@ async def story(seed):
         for _ in range(int(most * dice.random() ** 3)):
             await asyncio.sleep(0)
 
-    class Waiter(restart.Waiter):
-        async def _ask(self, address):
-            await pause(60)
-            there = machines[address]
-            answer = there.answer() if isinstance(there, Waiter) else there
-            await pause(60)
-            return answer
+    async def ask(address):
+        await pause(60)
+        there = machines[address]
+        answer = answering.answer(there, AskEmpty()) if isinstance(there, Facts) else there
+        await pause(60)
+        return answer
+
+    async def wait(name, facts):
+        """Whether it restores. None if it is restarted before it knows."""
+        action = Wait()
+        while isinstance(action, Wait):
+            machines[name] = facts = dataclasses.replace(facts, doing=action)
+            answers = dict(zip("abc", await asyncio.gather(*map(ask, "abc")), strict=True))
+            sight = Sight(answers, [at for at in answers if answers[at] is LIVE])
+            action = rules.decide(dataclasses.replace(facts, sight=sight))
+            if type(action) is Wait and dice.random() >= 0.4:
+                return None
+        return isinstance(action, Found)
 
     async def live(name):
         nonlocal forks, restores
         for _ in range(12):
-            saved = Saved(b"run", dice.randrange(1 << 30), 0)
-            config, valid = SimpleNamespace(neighbors="abc"), SimpleNamespace(expires_at_s=1e12)
-            credentials = SimpleNamespace(name=name, check=bool, identity=valid)
-            machines[name] = waiter = Waiter(config, credentials, None, True)
-            waiter._states, waiter._has_read = [saved], True
-            while (outcome := await waiter.round()) is None and dice.random() < 0.4:
-                pass
-            outcome = outcome and bool(outcome.chosen)
+            storage = Storage([Saved(b"run", dice.randrange(1 << 30), 0)], "")
+            call = Call(Asks.SHOULD_RESTORE, is_closed=True)
+            facts = Facts(call, "abc", name=name, life=dice.getrandbits(63), storage=storage)
+            outcome = await wait(name, facts)
             exists = any(each is LIVE for each in machines.values())
             forks, restores = forks + bool(outcome and exists), restores + bool(outcome)
             machines[name] = LIVE if outcome or (outcome is False and exists) else None
@@ -296,6 +304,6 @@ async def story(seed):
 @pytest.mark.parametrize("asks_again", [True, False])
 def test_restarts_at_any_moment_fork_only_without_the_second_round(monkeypatch, asks_again):
     if not asks_again:
-        monkeypatch.setattr(restart.Waiter, "_still_yields", lambda *_: True)
+        monkeypatch.setattr(by_list, "_still_yields", lambda *_: True)
     forks, restores = map(sum, zip(*(asyncio.run(story(seed)) for seed in range(40)), strict=True))
     assert restores > 10 and bool(forks) != asks_again

@@ -4,7 +4,8 @@ import dataclasses
 
 import pytest
 
-from swarmfill.start import restart
+from swarmfill.start import rules, runner
+from swarmfill.start.actions import Wait
 from tests.ports import free_address
 
 
@@ -16,12 +17,12 @@ class StillWaiting(Exception):
 def alone(run, tmp_path, monkeypatch):
     """The settings of a closed list of one."""
 
-    async def once(waiter, round=restart.Waiter.round):
-        if (outcome := await round(waiter)) is None and not (waiter._unread or waiter._reading):
-            raise StillWaiting(waiter._reason)
-        return outcome
+    def once(facts, decide=rules.decide):
+        if isinstance(action := decide(facts), Wait) and action.pause_s:
+            raise StillWaiting(action.reason)
+        return action
 
-    monkeypatch.setattr(restart.Waiter, "round", once)
-    monkeypatch.setattr(restart, "_PATIENCE_S", 60)
+    monkeypatch.setattr(rules, "decide", once)
+    monkeypatch.setattr(runner, "_PATIENCE_S", 60)
     config = run.config("a", address := free_address())
     return dataclasses.replace(config, listen=address, handover_folder=tmp_path)

@@ -21,9 +21,9 @@ log = logging.getLogger(__name__)
 
 PATIENCE_S, _AT_ONCE = 3.0, 64
 
-Answer = wire.Message | TurnedAway | None
+Answer = wire.Message | SwarmfillError | None
 Answers = Mapping[str, Answer]
-"""By address. None where nothing answered."""
+"""By address. None where a look has ended before the answer came."""
 
 
 def can_be_joined(group: GroupStatus) -> bool:
@@ -40,7 +40,7 @@ async def ask(
         )
     except SwarmfillError as error:
         log.debug("%s", error)
-        return error if isinstance(error, TurnedAway) else None
+        return error
 
 
 def require_accepted(credentials: Credentials, answers: Mapping[str, object]) -> None:

@@ -18,11 +18,13 @@ from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillE
 from swarmfill.net.credentials import Credentials
 from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.progress import Progress
+from swarmfill.start import calls, rules
+from swarmfill.start.actions import Start
+from swarmfill.start.runner import Means
 from swarmfill.state.layout import Capture, Description
 from swarmfill.transfer import Puller
 from swarmfill.updates.results import JoinReport, Update
 from swarmfill.worker.engine import Engine
-from swarmfill.worker.saving import resuming, starts
 
 log = logging.getLogger(__name__)
 
@@ -41,26 +43,25 @@ class Holder:
         self._progress, self._on_handover = Progress(), on_handover
         self._failure: BaseException | None = None
         copies: list[Location] = []
-        enter = functools.partial(self._enter, copies)
-        ways = lambda: enter(config), lambda path, _: copies.append(path), None, enter
-        resuming.enter(config, resuming.Ways(*ways))
+        means = Means(restore=lambda path, _: copies.append(path))
+        calls.enter(config, calls.Ways(means, functools.partial(self._enter, copies)))
         self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
         self._thread.start()
         # Only a standby's save lets updates pass, and `hold` saves at once.
         while self._thread.is_alive() and not self._engine.life.standing_by:
             self._thread.join(_STEP_LOOK_S)
 
-    def _enter(self, copies: list[Location], config: Config) -> None:
-        self.state, reuses = HeldState(_describe(config)), False
+    def _enter(self, copies: list[Location], config: Config, start: Start) -> None:
+        self.state, reuses = HeldState(_describe(config, start)), False
         for path in copies:
             try:
                 checkpoint.restore(self.state, path)
                 reuses = True
             except (ConfigError, LayoutMismatch) as error:
-                log.warning(resuming.PULLS_INSTEAD, error)
+                log.warning(rules.PULLS_INSTEAD, error)
         # With a wanted size, other standbys would leave a vacancy to this one.
         config = dataclasses.replace(config, wanted_size=None, reuse_state=reuses)
-        self._engine = engine = Engine(self.state, self._apply, config)
+        self._engine = engine = Engine(self.state, self._apply, config, start=start)
         engine.life.trains = False
         engine.run(engine.life.join(standby=True))
         engine.finish_join()
@@ -152,12 +153,12 @@ class Holder:
         self._engine.sidecar.tell(trainers)
 
 
-def _describe(config: Config) -> Description:
+def _describe(config: Config, start: Start) -> Description:
     """Asks the group for its layout. Like a join, it waits for a run that is yet to be founded."""
     if not config.neighbors:
         raise ConfigError("Cannot follow a run: `neighbors` is empty. List a member's address.")
     credentials = Credentials.load(config.credentials)
-    donors = [*((starts.under_way(config) or starts.Start()).members or config.neighbors)]
+    donors = [*(start.members or config.neighbors)]
     give_up_at = time.monotonic() + config.founder_wait_s
     while True:
         try:

@@ -198,6 +198,13 @@ def has_saved(folder: Path, note: Note) -> bool:
     return False
 
 
+def copied_at_s(folder: Path, note: Note) -> float:
+    """When this worker saved its copy, or else when its folder last changed."""
+    with contextlib.suppress(OSError):
+        return (folder / note.file).stat().st_mtime
+    return folder.stat().st_mtime
+
+
 def shared(config: Config) -> dict[Path, Note]:
     """By folder, the final notes of all workers that share this `handover_folder`."""
     if config.handover_folder is None:

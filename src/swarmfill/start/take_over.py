@@ -11,7 +11,7 @@ from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import looking, wire
 from swarmfill.start import notes
-from swarmfill.start.election import rules_out_founding
+from swarmfill.start.by_vote import rules_out_founding
 from swarmfill.start.notes import Force, Note
 
 

@@ -3,37 +3,45 @@
 Each worker votes for one founder only, and writes that in its note first. Two founders can
 therefore never both collect a majority. Workers repeat their votes while they wait for the run, so
 those behind NAT vote too. See journal/handover.md.
+
+Each event gives a new voter, whose note must be stored before anybody hears of it.
 """
 
 from __future__ import annotations
 
-import contextlib
-import logging
-import time
-from collections.abc import Callable, Iterable
-from pathlib import Path
+import dataclasses
+import math
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from swarmfill.descent import are_related, is_later, line_of
-from swarmfill.errors import NoRunFound
-from swarmfill.net.credentials import Credentials
-from swarmfill.ops import looking, wire
-from swarmfill.start import notes
+from swarmfill.ops import wire
 from swarmfill.start.notes import Note
 
-log = logging.getLogger(__name__)
 
-
+@dataclasses.dataclass(frozen=True)
 class Voter:
-    def __init__(self, folder: Path, note: Note, credentials: Credentials, has_copy: bool) -> None:
-        self.folder, self.note, self.credentials = folder, note, credentials
-        self.name, self.has_copy = credentials.name, has_copy
-        self._accepts = note.founder == self.name
-        """A `take-over` counts from the worker's next start, since the operator restarts it."""
-        self._backers: set[str] = set()
-        self._cast: dict[str, str] = {}
-        """Whom each of the others has voted for."""
+    name: str
+    note: Note
+    has_copy: bool
+    accepts: bool
+    """A `take-over` counts from the worker's next start, since the operator restarts it."""
+    backers: frozenset[str] = frozenset()
+    cast: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    """Whom each of the others has voted for."""
+    askers: frozenset[str] = frozenset()
+    """Those that vote do not listen, so they are known only by name."""
+    told: str = ""
+    told_at_s: float = -math.inf
+    """Who last said that a person has told it to found, and when."""
+
+    @classmethod
+    def starting(cls, name: str, note: Note, has_copy: bool) -> Voter:
+        return cls(name, note, has_copy, note.founder == name)
+
+    def having(self, note: Note) -> Voter:
+        return dataclasses.replace(self, note=note)
 
     @property
     def ballot(self) -> wire.Ballot:
@@ -41,7 +49,7 @@ class Voter:
 
     @property
     def stands(self) -> bool:
-        is_named = self._accepts and self.note.founder == self.name
+        is_named = self.accepts and self.note.founder == self.name
         return is_named and self.has_copy and self.note.pending
 
     @property
@@ -49,142 +57,120 @@ class Voter:
         name, term = (self.name, self.note.term) if self.stands else ("", 0)
         return wire.Candidate(self.note.run, name, term, self.ballot)
 
-    def votes_missing(self, note: Note) -> int:
-        backers = self._backers.intersection(note.electors or self._backers)
+    @property
+    def votes_missing(self) -> int:
+        note = self.note
+        backers = self.backers.intersection(note.electors or self.backers)
         votes = len(backers) + (note.votes and note.voted_for in ("", self.name))
         return max((note.size + 1) // 2 - votes * note.is_open, 0)
 
-    def has_won(self, note: Note, now_s: float) -> bool:
-        is_forced = bool(note.force and note.force.is_fresh(now_s))
-        is_named = self.stands and note.founder == self.name
-        return is_named and (is_forced or not self.votes_missing(note))
+    def is_forced(self, wall_s: float) -> bool:
+        return bool(self.note.force and self.note.force.is_fresh(wall_s))
 
-    def change(self, change: Callable[[Note], Note]) -> None:
-        """Others change the note too, so each decision is made on the stored one."""
-        try:
-            note = notes.read(self.folder)
-            if not note or note.run != self.note.run or change(note) != note:
-                note = notes.update(self.folder, self.note.run, change)
-        except OSError as error:
-            raise NoRunFound(f"its vote cannot be stored in {self.folder}: {error}") from None
-        if not note:
-            raise NoRunFound(f"its note in {self.folder} has been removed. Start it again")
-        self.note = note
-
-    async def ask(
-        self, address: str, claims: bool = False, patience_s: float | None = None
-    ) -> looking.Answer:
-        """Also votes, if a founder answers that has this worker's vote."""
-        question = wire.AskEmpty(ballot=self.ballot, claims=claims)
-        answer = await looking.ask(address, self.credentials, question, patience_s)
-        if isinstance(answer, wire.Empty) and answer.ballot:
-            self.hear(answer.ballot)
-        if isinstance(answer, wire.Candidate) and self.backs(answer):
-            vote = wire.AskEmpty(replace(answer, ballot=None), self.ballot)
-            await looking.ask(address, self.credentials, vote)
-        return answer
+    def has_won(self, wall_s: float) -> bool:
+        return self.stands and (self.is_forced(wall_s) or not self.votes_missing)
 
     def backs(self, candidate: wire.Candidate) -> bool:
-        if candidate.run != self.note.run:
-            return False
-        if ballot := candidate.ballot:
-            self.hear(ballot, stands=bool(candidate.name))
-        elif not self.note.is_provisional:  # A founder of 22d16f27, as after an undo.
-            named = self.note.naming(candidate.name, candidate.term)
-            self.hear(wire.Ballot(candidate.name, named, True), stands=True)
         note = self.note
-        return (
-            note.is_open and note.votes and note.trained and note.voted_for == candidate.name != ""
-        )
+        can_vote = candidate.run == note.run and note.is_open and note.votes and note.trained
+        return can_vote and note.voted_for == candidate.name != ""
 
-    def take(self, request: wire.AskEmpty, asker: str) -> None:
-        if request.ballot and request.ballot.name == asker:
-            self.hear(request.ballot)
-        backs = request.backs
+    def answered(self, answer: wire.Empty | wire.Candidate, wall_s: float) -> Voter:
+        if isinstance(answer, wire.Empty):
+            return self._hearing(answer.ballot, False, wall_s) if answer.ballot else self
+        if answer.run != self.note.run:
+            return self
+        if answer.ballot:
+            return self._hearing(answer.ballot, bool(answer.name), wall_s)
+        if self.note.is_provisional:
+            return self
+        named = self.note.naming(answer.name, answer.term)  # A founder of 22d16f27, after an undo.
+        return self._hearing(wire.Ballot(answer.name, named, True), True, wall_s)
+
+    def asked(self, request: wire.AskEmpty, asker: str, now_s: float, wall_s: float) -> Voter:
+        voter, ballot, backs = self, request.ballot, request.backs
+        if ballot:
+            voter = dataclasses.replace(voter, askers=voter.askers | {asker})
+        if ballot and ballot.name == asker:
+            voter = voter._hearing(ballot, False, wall_s)
         if backs and (backs.run, backs.name) == (self.note.run, self.name) and asker != self.name:
-            self._backers.add(asker)
+            voter = dataclasses.replace(voter, backers=voter.backers | {asker})
+        return dataclasses.replace(voter, told=asker, told_at_s=now_s) if request.founds else voter
 
-    def hear(self, ballot: wire.Ballot, stands: bool = False) -> None:
-        theirs = ballot.note
-        force = self.note.force
-        is_undone = force and force.is_fresh(time.time()) and force.covers(theirs.origin)
-        if self.note.is_followed_by(theirs) and (theirs.is_open or not is_undone):
-            self.change(Note.spent)
-        if theirs.run == self.note.run and ballot.name != self.name and not theirs.is_provisional:
-            if theirs.votes and theirs.voted_for:
-                self._cast[ballot.name] = theirs.voted_for
-            self.change(lambda note: self._after(note, ballot, stands))
+    def weighing(self, states: Iterable[wire.Saved], copied_at_s: float, wall_s: float) -> Voter:
+        """Ends the vote if the run has gone on and saved, and a force if that came after it."""
+        if not (later := self._later(states, copied_at_s)):
+            return self
+        note = self.note.closed()
+        if not (force := note.force):
+            return self.having(note)
+        undone = force.descent.given_up if force.undoes else ()
+        unknown = (x for x in later if not force.covers(x) and line_of(x) not in undone)
+        if any(each.time_ms > force.at_ms for each in unknown):
+            return self.having(note.unforced())
+        seen_ms = max((each.time_ms for each in later if force.covers(each)), default=0)
+        if seen_ms > force.descent.seen_ms and force.is_fresh(wall_s):
+            force = replace(force, descent=replace(force.descent, seen_ms=seen_ms))
+        return self.having(replace(note, force=force))
 
-    def _after(self, note: Note, ballot: wire.Ballot, stands: bool) -> Note:
-        theirs, had_role = ballot.note, note.founder == self.name
+    def objection(self, states: Iterable[wire.Saved], copied_at_s: float, folder: str) -> str:
+        if force := self.note.force:
+            for unknown in (x for x in self._later(states, copied_at_s) if not force.covers(x)):
+                return (
+                    f"`take-over --force` on {self.name} would go back to step {self.note.step}, "
+                    f"but it did not know of the run that has saved step {unknown.step}. To give "
+                    f"that up, run the command again now. To keep it, move {folder} away"
+                )
+        return ""
+
+    def _later(self, states: Iterable[wire.Saved], copied_at_s: float) -> list[wire.Saved]:
+        note = self.note
+        own = wire.Saved(note.origin.run, note.step, int(copied_at_s * 1000), note.descent)
+        others = (x for x in states if x.run != own.run and are_related(x.run, own.run))
+        return [each for each in others if is_later(each, own)]
+
+    def _hearing(self, ballot: wire.Ballot, stands: bool, wall_s: float) -> Voter:
+        note, theirs = self.note, ballot.note
+        is_undone = note.force and self.is_forced(wall_s) and note.force.covers(theirs.origin)
+        if note.is_followed_by(theirs) and (theirs.is_open or not is_undone):
+            return self.having(note.spent())
+        if theirs.run != note.run or ballot.name == self.name or theirs.is_provisional:
+            return self
+        cast = {ballot.name: theirs.voted_for} if theirs.votes and theirs.voted_for else {}
+        return dataclasses.replace(self, cast={**self.cast, **cast})._after(ballot, stands, wall_s)
+
+    def _after(self, ballot: wire.Ballot, stands: bool, wall_s: float) -> Voter:
+        note, theirs = self.note, ballot.note
         if note.is_provisional and note.is_open:
             note = replace(theirs.unforced(), file="", voted_for="", latest=None, founds=True)
             votes = self.name in theirs.electors
             note = replace(note, trained=votes or theirs.founder == self.name, votes=votes)
         if not (note.is_open and theirs.is_open):
-            return note.closed()
+            return self.having(note.closed())
         named = theirs.term, theirs.founder
         if (stands or theirs.founder != ballot.name) and named > (note.term, note.founder):
             note = note.naming(theirs.founder, theirs.term)
         if stands and named == (note.term, note.founder):
             note = replace(note, voted_for=note.voted_for or ballot.name)
-        if note.founder != self.name or (note.force and note.force.is_fresh(time.time())):
-            return note
-        self._accepts |= not had_role
-        return (
-            note
-            if self.has_copy and self._can_win(note, self.name)
-            else self._resigned(note, ballot)
-        )
+        if note.founder != self.name or (note.force and note.force.is_fresh(wall_s)):
+            return self.having(note)
+        accepts = self.accepts or self.note.founder != self.name
+        voter = dataclasses.replace(self, note=note, accepts=accepts)
+        return voter if self.has_copy and voter._can_win(self.name) else voter._resigned(ballot)
 
-    def _resigned(self, note: Note, other: wire.Ballot) -> Note:
+    def _resigned(self, other: wire.Ballot) -> Voter:
         """A founder that has no copy, or cannot get the votes, passes its role on."""
-        voted_for = {note.voted_for, *self._cast.values()}
-        if not any(self._can_win(note, name) for name in voted_for):
-            return note.closed()
+        note = self.note
+        voted_for = {note.voted_for, *self.cast.values()}
+        if not any(map(self._can_win, voted_for)):
+            return self.having(note.closed())
         is_heir = (
             other.note.trained if note.heirs is None else other.name in {*note.heirs, *voted_for}
         )
-        can_found = is_heir and other.has_copy and self._can_win(note, other.name)
-        return note.naming(other.name, note.term + 1) if can_found else note
+        can_found = is_heir and other.has_copy and self._can_win(other.name)
+        return self.having(note.naming(other.name, note.term + 1)) if can_found else self
 
-    def _can_win(self, note: Note, name: str) -> bool:
-        cast = [*self._cast.values(), note.voted_for if note.votes else ""]
+    def _can_win(self, name: str) -> bool:
+        note = self.note
+        cast = [*self.cast.values(), note.voted_for if note.votes else ""]
         return sum(each not in ("", name) for each in cast) < (note.size + 1) // 2
-
-    def weigh(self, states: Iterable[wire.Saved]) -> str:
-        """Ends the note if the run has gone on and saved. Returns what a person must choose."""
-        self.change(lambda note: note)
-        note, origin = self.note, self.note.origin
-        own = wire.Saved(origin.run, note.step, int(written_at_s(self.folder, note) * 1000))
-        own = replace(own, descent=note.descent)
-        others = (x for x in states if x.run != own.run and are_related(x.run, own.run))
-        if not (later := [each for each in others if is_later(each, own)]):
-            return ""
-        self.change(Note.closed)
-        if not (force := self.note.force):
-            return ""
-        unknown = [each for each in later if not force.covers(each)]
-        seen_ms = max((each.time_ms for each in later if force.covers(each)), default=0)
-        if seen_ms > force.descent.seen_ms and force.is_fresh(time.time()):
-            knowing = replace(force, descent=replace(force.descent, seen_ms=seen_ms))
-            self.change(lambda note: replace(note, force=knowing) if note.force == force else note)
-            force = knowing
-        undone = force.descent.given_up if force.undoes else ()
-        if any(x.time_ms > force.at_ms and line_of(x) not in undone for x in unknown):
-            log.warning("The run has gone on since `take-over --force`, which has thereby lapsed.")
-            self.change(lambda note: note.unforced() if note.force == force else note)
-        elif unknown:
-            return (
-                f"`take-over --force` on {self.name} would go back to step {note.step}, but it did "
-                f"not know of the run that has saved step {unknown[0].step}. To give that up, run "
-                f"the command again now. To keep it, move {self.folder} away"
-            )
-        return ""
-
-
-def written_at_s(folder: Path, note: Note) -> float:
-    """When this worker saved its copy, or else when its folder last changed."""
-    with contextlib.suppress(OSError):
-        return (folder / note.file).stat().st_mtime
-    return folder.stat().st_mtime

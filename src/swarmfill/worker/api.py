@@ -11,19 +11,21 @@ import weakref
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self, TypeVar, cast
+from typing import Any, NamedTuple, Self, cast
 
 from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
-from swarmfill.checkpoint.locations import locate
+from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
 from swarmfill.descent import Origin
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
-from swarmfill.start import notes
+from swarmfill.start import calls, notes
+from swarmfill.start.actions import Start
 from swarmfill.start.notes import Note
+from swarmfill.start.runner import Means
 from swarmfill.state import condition, parity, restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
@@ -35,11 +37,9 @@ from swarmfill.worker.controls import Controls
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
-from swarmfill.worker.saving import resuming
 
 log = logging.getLogger(__name__)
 
-Enter = TypeVar("Enter", bound=Callable[..., Any])
 Apply = Callable[[Update], object]
 OnProgress = Callable[[Progress], object]
 OnStart = Callable[[Callable[[], None]], object]
@@ -295,40 +295,39 @@ class Standby(_Peer):
         super().close()
 
 
-def _resuming(enter: Enter) -> Enter:
-    """Wraps `found`, `join` or `standby` so that it resumes from a handover, if there was one.
+class Program(NamedTuple):
+    """What a program has passed to `found`, `join` or `standby`."""
 
-    The handover's note then decides whether this worker founds or joins.
-    """
+    state: Any
+    apply: Apply
+    seeded: Any = None
+    parts: Declaration | None = None
+    touches: Touches | None = None
+    on_start: OnStart | None = None
+    on_progress: OnProgress | None = None
 
-    @functools.wraps(enter)
-    def entering(state: Any, apply: Apply, config: Config, **options: Any) -> Any:
-        common = {
-            n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
-        }
-        founds = enter.__name__ == "found"
-        joining = {**common, "on_progress": options.get("on_progress")}
+    def source(self) -> State:
+        return _as_state(self.state, self.seeded, self.parts, self.touches)
 
-        def found_next(config: Config, note: Note) -> Worker:
+    def ways(self, **terms: Any) -> calls.Ways:
+        """After a handover it may found or join, whichever it has called. `terms` are `found`'s."""
+
+        def found_on(config: Config, start: Start, note: Note | None) -> Worker:
+            if not note:
+                return found_now(self, config, start, **terms)
             length = None if note.reduction == "gather" else note.length or None
-            own = options if founds else {**common, "reduction": note.reduction, "length": length}
-            terms: dict[str, Any] = own | {"size": note.size, "step": note.step}
-            return found(state, apply, config, **terms)
+            own: dict[str, Any] = terms or {"reduction": note.reduction, "length": length}
+            own = own | {"size": note.size, "step": note.step}
+            return found_now(self, config, start, **own)
 
-        ways = resuming.Ways(
-            lambda: enter(state, apply, config, **options),
-            lambda path, note: restore(state, path, options.get("seeded"), prefer=note.prefer),
-            found_next,
-            lambda config: join(state, apply, config, **joining),
-            founds_at=options.get("step", 0) if founds else None,
-            listen=own_port,
-            ancestor_at=lambda step: ancestry.ancestor_at(step, _as_state(state, None), state),
-        )
-        if enter.__name__ == "standby":
-            ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))
-        return resuming.enter(config, ways)
+        def load(path: Location, note: Note) -> None:
+            restore(self.state, path, self.seeded, prefer=note.prefer)
 
-    return cast(Enter, entering)
+        def ancestor_at(step: int) -> ancestry.Ancestor | None:
+            return ancestry.ancestor_at(step, _as_state(self.state, None), self.state)
+
+        means = Means(own_port, None, load, ancestor_at)
+        return calls.Ways(means, functools.partial(join_now, self), found_on, terms.get("step"))
 
 
 def prepare(config: Config) -> Preparation:
@@ -344,7 +343,6 @@ def prepare(config: Config) -> Preparation:
     return Preparation(config)
 
 
-@_resuming
 def found(
     state: Any,
     apply: Apply,
@@ -364,37 +362,12 @@ def found(
     Call it on one worker, once. Every other worker, and this one after a restart, calls `join`.
     `length` is the size of a gradient in bytes. Without it, the first gradient sets that.
     """
-    if reduction not in tuple(events.UNIT_BYTES):
-        known = ", ".join(map(repr, events.UNIT_BYTES))
-        raise ConfigError(f"The reduction is one of {known}, not {reduction!r}.")
-    whole = isinstance(size, numbers.Integral) and isinstance(step, numbers.Integral)
-    if not (whole and 1 <= size <= MAX_MEMBERS and 0 <= step < 1 << 63):
-        raise ConfigError(
-            f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
-            f"a group has 1 to {MAX_MEMBERS:,} members."
-        )
-    length_bytes = None if length is None else gradients.require_length("length", length, reduction)
-    source = _as_state(state, seeded, parts, touches)
-    condition.require_whole(source)
-    if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
-        begin()
-    parity.require_unflipped(source, config.handover_folder, str(config.credentials))
-    state_bytes = source.capture().describe().nbytes
-    engine = _start(Engine(source, _announced(source, apply), config), on_start)
-    terms = int(step), reduction, int(size), state_bytes
-    held = ancestry.ancestor_at(int(step), source, state)
-    ancestor, descent = held.run if held else b"", engine.start.descent_from(held)
-    founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
-    engine.run(engine.life.found(founding))
-    ancestry.forget(source, state)
-    home = notes.home_of(config, engine.life.name)
-    if home and descent.given_up and (run := engine.life.run):
-        with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
-            notes.note_run(home, Origin(run, descent))
-    return Worker(engine, state)
+    require_terms(size, step)
+    program = Program(state, apply, seeded, parts, touches, on_start)
+    ways = program.ways(size=size, reduction=reduction, step=step, length=length)
+    return cast(Worker, calls.enter(config, ways))
 
 
-@_resuming
 def join(
     state: Any,
     apply: Apply,
@@ -407,13 +380,10 @@ def join(
     on_start: OnStart | None = None,
 ) -> Worker:
     """Overwrites `state` with the group's, and returns once this worker is a member."""
-    source = _as_state(state, seeded, parts, touches)
-    engine = _enter(source, apply, config, on_progress, on_start, standby=False)
-    ancestry.forget(source, state)
-    return Worker(engine, state)
+    program = Program(state, apply, seeded, parts, touches, on_start, on_progress)
+    return cast(Worker, calls.enter(config, program.ways()))
 
 
-@_resuming
 def standby(
     state: Any,
     apply: Apply,
@@ -426,15 +396,9 @@ def standby(
     on_start: OnStart | None = None,
 ) -> Standby:
     """Like `join`, but does not become a member. Call `wait` next, to keep up with the group."""
-    signal = PromotionSignal()
-    try:
-        source = _as_state(state, seeded, parts, touches)
-        engine = _enter(source, apply, config, on_progress, on_start, standby=True)
-    except BaseException:
-        signal.release()
-        raise
-    ancestry.forget(source, state)
-    return Standby(engine, state, signal)
+    program = Program(state, apply, seeded, parts, touches, on_start, on_progress)
+    ways = program.ways()._replace(standby=functools.partial(standby_now, program))
+    return cast(Standby, calls.enter(config, ways))
 
 
 def restore(
@@ -458,31 +422,85 @@ def restore(
     return step
 
 
-def _enter(
-    state: State,
-    apply: Apply,
+def require_terms(size: int, step: int) -> None:
+    whole = isinstance(size, numbers.Integral) and isinstance(step, numbers.Integral)
+    if not (whole and 1 <= size <= MAX_MEMBERS and 0 <= step < 1 << 63):
+        raise ConfigError(
+            f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
+            f"a group has 1 to {MAX_MEMBERS:,} members."
+        )
+
+
+def found_now(
+    program: Program,
     config: Config,
-    on_progress: OnProgress | None,
-    on_start: OnStart | None,
-    standby: bool,
-) -> Engine:
+    start: Start,
+    *,
+    size: int,
+    reduction: events.Reduction,
+    step: int,
+    length: int | None,
+) -> Worker:
+    """This and the next two are for a start that has been decided."""
+    if reduction not in tuple(events.UNIT_BYTES):
+        known = ", ".join(map(repr, events.UNIT_BYTES))
+        raise ConfigError(f"The reduction is one of {known}, not {reduction!r}.")
+    length_bytes = None if length is None else gradients.require_length("length", length, reduction)
+    state, source = program.state, program.source()
+    condition.require_whole(source)
+    if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
+        begin()
+    parity.require_unflipped(source, config.handover_folder, str(config.credentials))
+    state_bytes = source.capture().describe().nbytes
+    engine = _start(program, source, config, start)
+    terms = int(step), reduction, int(size), state_bytes
+    held = ancestry.ancestor_at(int(step), source, state)
+    ancestor, descent = held.run if held else b"", start.descent_from(held)
+    founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
+    engine.run(engine.life.found(founding))
+    ancestry.forget(source, state)
+    home = notes.home_of(config, engine.life.name)
+    if home and descent.given_up and (run := engine.life.run):
+        with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
+            notes.note_run(home, Origin(run, descent))
+    return Worker(engine, state)
+
+
+def join_now(program: Program, config: Config, start: Start) -> Worker:
+    return Worker(_enter(program, config, start, standby=False), program.state)
+
+
+def standby_now(program: Program, config: Config, start: Start) -> Standby:
+    signal = PromotionSignal()
+    try:
+        engine = _enter(program, config, start, standby=True)
+    except BaseException:
+        signal.release()
+        raise
+    return Standby(engine, program.state, signal)
+
+
+def _enter(program: Program, config: Config, start: Start, standby: bool) -> Engine:
+    state = program.source()
     if not config.neighbors:
         raise ConfigError(
             "Cannot join: `neighbors` is empty. List a member's address, or call `found` to start "
             "a new run."
         )
-    engine = _start(Engine(state, _announced(state, apply), config, on_progress), on_start)
+    engine = _start(program, state, config, start)
     engine.run(engine.life.join(standby))
     engine.finish_join()
     condition.note_whole(state)
+    ancestry.forget(state, program.state)
     return engine
 
 
-def _start(engine: Engine, on_start: OnStart | None) -> Engine:
+def _start(program: Program, state: State, config: Config, start: Start) -> Engine:
+    engine = Engine(state, _announced(state, program.apply), config, program.on_progress, start)
     with contextlib.ExitStack() as stack:
         stack.callback(engine.close)
-        if on_start:
-            on_start(engine.sidecar.interrupt)
+        if program.on_start:
+            program.on_start(engine.sidecar.interrupt)
         stack.pop_all()
     return engine
 

@@ -1,0 +1,142 @@
+"""The calls that make up a start, and how a program's worker comes of what was decided."""
+
+from __future__ import annotations
+
+import dataclasses
+import threading
+from collections.abc import Callable
+from typing import Any, NamedTuple, Self
+
+from swarmfill.checkpoint.locations import Location
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch
+from swarmfill.net.link import OtherRelease
+from swarmfill.start import threads
+from swarmfill.start.actions import Found, Join, Start
+from swarmfill.start.facts import Asks, Call, Misfit
+from swarmfill.start.notes import Note
+from swarmfill.start.runner import Listen, Means, Runner
+
+
+class Ways(NamedTuple):
+    """How a program's state enters a run."""
+
+    means: Means
+    join: Callable[[Config, Start], Any]
+    found: Callable[[Config, Start, Note | None], Any] | None = None
+    """With a note's step and size, or else with the program's. None for a holder."""
+    founds_at: int | None = None
+    """The step, if the program has asked to found a run."""
+    standby: Callable[[Config, Start], Any] | None = None
+    """Given only if the program has asked for a standby."""
+
+
+class _Declared(NamedTuple):
+    """The answer to `should_restore` or `should_found`, of which the program gets one bit."""
+
+    call: Call = Call()
+    checkpoint: Location | None = None
+    is_over: threading.Event | None = None
+
+    def end(self) -> None:
+        if self.is_over:
+            self.is_over.set()
+
+
+_declared: dict[object, _Declared] = {}
+"""Each holds for the next `enter` with these settings."""
+
+
+def should_restore(
+    config: Config, checkpoint: Location | None, can_found: bool, listen: Listen
+) -> bool:
+    call = Call(Asks.SHOULD_RESTORE, can_found=can_found, is_closed=True)
+    action = Runner(config, call, Means(listen, checkpoint)).settle()
+    choice = action.choice if isinstance(action, Found) else None
+    _declare(config, _Declared(Call(is_closed=True, choice=choice), checkpoint))
+    return bool(choice and choice.chosen and choice.chosen.state.role == "current")
+
+
+def should_found(config: Config, is_closed: bool) -> bool:
+    runner = Runner(config, Call(Asks.SHOULD_FOUND, is_closed=is_closed), Means())
+    if isinstance(action := runner.settle(), Join):
+        return False
+    is_over = threading.Event()
+    _declare(config, _Declared(Call(is_told=True, seen=action.start.seen), is_over=is_over))
+    threads.alongside(runner.announce(is_over.is_set))
+    return True
+
+
+def enter(config: Config, ways: Ways) -> Any:
+    """The worker or the standby."""
+    declared = _declared.pop(_key(config), _Declared())
+    try:
+        call = declared.call._replace(step=ways.founds_at, can_found=bool(ways.found))
+        runner = Runner(config, call, ways.means._replace(checkpoint=declared.checkpoint))
+        if isinstance(action := runner.settle(), Found):
+            return _found(config, ways, runner, action)
+        try:
+            return _join(config, ways, runner, action)
+        except (LayoutMismatch, OtherRelease) as error:
+            again = runner.settle(Misfit(action, error))
+        assert isinstance(again, Join)
+        return _join(config, ways, runner, again)
+    finally:
+        declared.end()
+
+
+def _found(config: Config, ways: Ways, runner: Runner, action: Found) -> Any:
+    """Nothing has started after a `ConfigError`, unless a running worker's twin caused it."""
+    assert ways.found
+    try:
+        worker = ways.found(config, action.start, action.terms)
+    except ConfigError as error:
+        if action.unused and not isinstance(error, CredentialsError):
+            runner.put_back(action.unused)
+        raise
+    return _Promoted(worker) if ways.standby else worker
+
+
+def _join(config: Config, ways: Ways, runner: Runner, action: Join) -> Any:
+    if members := action.start.members:
+        reuses, neighbors = action.reuses or config.reuse_state, config.neighbors or [*members]
+        config = dataclasses.replace(config, reuse_state=reuses, neighbors=neighbors)
+    way = ways.standby if ways.standby and not action.trained else ways.join
+    entered = way(config, action.start)
+    if action.spends:
+        runner.note_joined()
+    return _Promoted(entered) if ways.standby and action.trained else entered
+
+
+def _declare(config: Config, declared: _Declared) -> None:
+    _declared.get(_key(config), _Declared()).end()
+    _declared[_key(config)] = declared
+
+
+def _key(config: Config) -> object:
+    return str(config.credentials), config.listen
+
+
+class _Promoted:
+    """For a program that starts as a standby, and had been promoted before the handover."""
+
+    def __init__(self, worker: Any) -> None:
+        self._worker = worker
+        self._then: list[Callable[[], object]] = []
+
+    def promote(self, then: Callable[[], object] | None = None) -> None:
+        self._then += filter(None, [then])
+
+    def wait(self) -> Any:
+        while self._then:
+            self._then.pop(0)()
+        return self._worker
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._worker, name)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._worker.__exit__(*exception)

@@ -1,0 +1,309 @@
+"""The one loop of a start: it gathers the facts, asks the rules, and does what they say.
+
+It owns the worker's port until there is a worker, every change of its note, and the clock.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+import logging
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from swarmfill.checkpoint.ancestry import Ancestor
+from swarmfill.checkpoint.locations import Location
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError
+from swarmfill.net import revocation
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import Link, Service
+from swarmfill.net.listener import Listener
+from swarmfill.ops import looking, trust, wire
+from swarmfill.start import answering, notes, rules, threads
+from swarmfill.start.actions import (
+    Action,
+    Asking,
+    Claim,
+    Found,
+    Join,
+    Load,
+    Look,
+    Refuse,
+    Vote,
+    Wait,
+)
+from swarmfill.start.facts import Asks, Call, Facts, Loaded, Misfit, Sight, Storage
+from swarmfill.start.holdings import Holdings
+from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter
+
+log = logging.getLogger(__name__)
+
+_PATIENCE_S = 5.0
+"""For the storage, and for each answer from the closed list."""
+_REPEAT_S, _ANNOUNCE_S = 30.0, 1.0
+
+Listen = Callable[[Config], contextlib.AbstractContextManager[Listener]]
+
+
+class Means(NamedTuple):
+    """What the runner needs of the layers above it."""
+
+    listen: Listen | None = None
+    """Opens the worker's port."""
+    checkpoint: Location | None = None
+    """A closed job's."""
+    restore: Callable[[Location, Note], object] = lambda *_: None
+    ancestor_at: Callable[[int], Ancestor | None] = lambda _: None
+    """What a run continues that is founded from the program's state at that step."""
+
+
+class Runner:
+    def __init__(self, config: Config, call: Call, means: Means) -> None:
+        self._config, self._means, self._said = config, means, ("", 0.0)
+        self._folder: Path | None = None
+        held = None if call.step is None else means.ancestor_at(call.step)
+        self._facts = Facts(call, config.neighbors, config.founder_wait_s, held=held)
+        has_files = config.handover_folder is not None or held or call.asks is Asks.SHOULD_RESTORE
+        if has_files and call.asks is not Asks.SHOULD_FOUND:  # A plain join loads no certificate.
+            self._read_files(self.credentials.name)
+
+    @functools.cached_property
+    def credentials(self) -> Credentials:
+        return Credentials.load(self._config.credentials)
+
+    def settle(self, misfit: Misfit | None = None) -> Join | Found:
+        """The program's state is loaded on the caller's thread, with the port closed."""
+        self._learn(misfit=misfit, doing=None, sight=None)
+        action = self._decide()
+        while not isinstance(action, Join | Found):
+            if isinstance(action, Refuse):
+                raise action.error
+            if isinstance(action, Load):
+                self._load(action)
+                action = self._decide()
+            else:
+                action = threads.run(self._keep_asking(action))
+        return action
+
+    def note_joined(self) -> None:
+        with contextlib.suppress(OSError):  # Its next start then restores an old step in vain.
+            self._update(Note.spent)
+
+    def put_back(self, unused: Note) -> None:
+        """Nothing has started, so the note counts again. A vote is never taken back."""
+        self._update(lambda note: replace(unused, voted_for=note.voted_for))
+
+    async def announce(self, is_over: Callable[[], bool]) -> None:
+        """Nothing listens here during a restore, so a handover's founder would go on without it."""
+        word = wire.AskEmpty(founds=True), wire.Message, looking.PATIENCE_S
+        while not is_over():
+            await wire.ask_all(self._config.neighbors, self.credentials, *word)
+            await asyncio.sleep(_ANNOUNCE_S)
+
+    def _decide(self) -> Action:
+        while True:
+            self._look_at_files()
+            action = rules.decide(self._facts)
+            if not action.note or self._swap(action.note):
+                self._say(action)
+                return action
+
+    def _load(self, load: Load) -> None:
+        error, voter = None, self._facts.voter
+        assert self._folder and voter
+        try:
+            if load.file != "":
+                place = self._folder / load.file if load.file else self._means.checkpoint
+                assert place
+                self._means.restore(place, load.terms)
+        except (ConfigError, LayoutMismatch) as refusal:
+            error = refusal
+        loaded = Loaded(load, error)
+        voter = dataclasses.replace(voter, has_copy=loaded.has_copy and self._facts.call.can_found)
+        held = self._means.ancestor_at(load.terms.step)
+        self._learn(loaded=loaded, voter=voter, held=held, doing=None, sight=None)
+
+    async def _keep_asking(self, first: Look | Vote | Wait) -> Action:
+        """For as long as the port is to give one kind of answer."""
+        self._learn(since_s=time.monotonic(), life=secrets.randbits(63), storage=Storage())
+        self._holdings = Holdings(self._means.checkpoint, self._folder)
+        self._has_won = asyncio.Event()
+        self._reading: asyncio.Future[Sequence[wire.Saved]] | None = None
+        action: Action = first
+        is_listening, is_first = False, True
+        with contextlib.ExitStack() as port:
+            while isinstance(action, Asking) and isinstance(action, type(first)):
+                self._learn(doing=action)
+                if not is_listening and (is_listening := answering.listens(self._facts)):
+                    self._listen(port)
+                members, answers = await self._ask_all(action)
+                self._learn(sight=Sight(answers, members, is_first))
+                if not (members or isinstance(action, Look | Claim)):
+                    self._weigh()
+                action, is_first = self._decide(), False
+        return action
+
+    async def _ask_all(self, action: Asking) -> tuple[list[str], looking.Answers]:
+        """The vote that wins ends a wait at once."""
+        self._has_won.clear()
+        async with threads.tasks() as begin:
+            ends = [looks := begin(self._look(action))]
+            if isinstance(action, Vote) and not action.is_last:
+                ends.append(begin(self._has_won.wait()))
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+            return looks.result() if looks.done() else ([], {})
+
+    async def _look(self, action: Asking) -> tuple[list[str], looking.Answers]:
+        await asyncio.sleep(action.pause_s)
+        note, addresses = self._facts.note, [*self._config.neighbors]
+        if not isinstance(action, Wait):
+            addresses[:0] = note.addresses if note else ()
+        elif action.reads is not None and not isinstance(action, Claim):
+            await self._look_at_storage(action.reads)
+        async with threads.tasks() as begin:
+            is_founding = isinstance(action, Look) and action.is_last
+            exchange = begin(self._take_revocations(addresses)) if is_founding else None
+            members, answers = await looking.look(
+                addresses, self.credentials, self._ask, lambda x: rules.wants(self._now(), x)
+            )
+            if exchange and not members:
+                await exchange
+        return members, answers
+
+    async def _take_revocations(self, addresses: Sequence[str]) -> None:
+        """A founder's own list may be as old as its checkpoint."""
+        await trust.exchange(addresses, self.credentials)
+        revocation.restored.update(self.credentials.revocations.entries)
+
+    async def _ask(self, address: str) -> looking.Answer:
+        """Also votes, if a founder answers that has this worker's vote."""
+        doing = self._facts.doing
+        voter = None if isinstance(doing, Look) else self._facts.voter
+        question = wire.AskEmpty(None, voter.ballot if voter else None, isinstance(doing, Claim))
+        patience_s = _PATIENCE_S if isinstance(doing, Wait) else None
+        answer = await looking.ask(address, self.credentials, question, patience_s)
+        if voter and isinstance(answer, wire.Empty | wire.Candidate):
+            voter = self._change(lambda voter: voter.answered(answer, time.time()))
+            if isinstance(answer, wire.Candidate) and voter.backs(answer):
+                vote = wire.AskEmpty(replace(answer, ballot=None), voter.ballot)
+                await looking.ask(address, self.credentials, vote)
+        return answer
+
+    def _listen(self, port: contextlib.ExitStack) -> None:
+        assert self._means.listen
+        listener = port.enter_context(self._means.listen(self._config))
+        port.callback(listener.close)
+        listener.handle(Service.STATUS, self._serve)
+        listener.start()
+
+    async def _serve(self, link: Link) -> None:
+        async with asyncio.timeout(wire.PATIENCE_S):
+            request, _ = await link.receive(wire.REQUESTS)
+        if isinstance(request, wire.Share):
+            link.send(await trust.Revoker(self.credentials, tuple).answer(request, link.peer.name))
+            return
+        facts, asker = self._now(), link.peer.name
+        if facts.voter and isinstance(request, wire.AskEmpty):
+            voter = self._change(lambda voter: answering.promised(facts, voter, request, asker))
+            if request.backs and voter.has_won(facts.wall_s):
+                self._has_won.set()
+        link.send(answering.answer(self._facts, request))
+
+    async def _look_at_storage(self, wanted: Sequence[str]) -> None:
+        """A read that hangs is not begun again."""
+        read = functools.partial(self._holdings.read, wanted)
+        reading = self._reading or asyncio.ensure_future(threads.in_background(read))
+        self._reading = reading
+        await asyncio.wait([reading], timeout=_PATIENCE_S)
+        storage = self._facts.storage._replace(trouble="it is still reading its checkpoints")
+        if reading.done():
+            self._reading = None
+            try:
+                storage = Storage(reading.result(), "")
+            except SwarmfillError as error:
+                trouble = f"it cannot read its checkpoint. {str(error).rstrip('.')}"
+                storage = storage._replace(trouble=trouble)
+        self._learn(storage=storage)
+
+    def _weigh(self) -> None:
+        if not (facts := self._now()).voter:
+            return
+        had_force, states = self._change(lambda voter: voter).note.force, facts.states
+        voter = self._change(lambda x: x.weighing(states, facts.copied_at_s, facts.wall_s))
+        if had_force and not voter.note.force:
+            log.warning("The run has gone on since `take-over --force`, which has thereby lapsed.")
+
+    def _read_files(self, name: str) -> None:
+        self._folder = folder = notes.folder_of(self._config, name)
+        self._learn(name=name, last_run=notes.last_run(notes.home_of(self._config, name)))
+        if folder and (note := notes.read(folder)):
+            voter = Voter.starting(name, note, (folder / note.file).is_file())
+            self._learn(voter=voter, folder=str(folder), first_force=note.force)
+
+    def _look_at_files(self) -> None:
+        """An operator's command may have changed the note."""
+        if self._now().voter and self._folder and not self._facts.misfit:
+            note = self._change(lambda voter: voter).note
+            shared = notes.shared(self._config) if note.force or note.is_provisional else {}
+            copied_at_s = notes.copied_at_s(self._folder, note)
+            self._learn(shared=[*shared.values()], copied_at_s=copied_at_s)
+
+    def _change(self, change: Callable[[Voter], Voter]) -> Voter:
+        """Others change the note too, so each change is made to the stored one."""
+        assert self._folder and self._facts.voter
+        new = old = self._facts.voter
+
+        def changed(stored: Note) -> Note:
+            nonlocal new
+            new = change(old.having(stored))
+            return new.note
+
+        try:
+            note = notes.read(self._folder)
+            if not note or note.run != old.note.run or changed(note) != note:
+                note = self._update(changed)
+        except OSError as error:
+            raise NoRunFound(f"its vote cannot be stored in {self._folder}: {error}") from None
+        if not note:
+            raise NoRunFound(f"its note in {self._folder} has been removed. Start it again")
+        self._learn(voter=new)
+        return new
+
+    def _swap(self, new: Note) -> bool:
+        """False if the stored note is no longer the one that the rules have read."""
+        read, is_unchanged = self._facts.note, False
+
+        def swapped(voter: Voter) -> Voter:
+            nonlocal is_unchanged
+            is_unchanged = voter.note == read
+            return voter.having(new) if is_unchanged else voter
+
+        self._change(swapped)
+        return is_unchanged
+
+    def _update(self, change: Callable[[Note], Note]) -> Note | None:
+        assert self._folder and self._facts.note
+        return notes.update(self._folder, self._facts.note.run, change)
+
+    def _say(self, action: Action) -> None:
+        (said, said_at), now_s = self._said, self._facts.now_s
+        is_due = isinstance(action, Vote) and now_s - said_at > _REPEAT_S
+        if action.warning and (action.warning != said or is_due):
+            log.warning("%s", action.warning)
+            self._said = action.warning, now_s
+
+    def _now(self) -> Facts:
+        self._learn(now_s=time.monotonic(), wall_s=time.time())
+        return self._facts
+
+    def _learn(self, **news: Any) -> None:
+        self._facts = dataclasses.replace(self._facts, **news)
