@@ -50,7 +50,7 @@ The worker, its sidecar and `take-over` all change the note, so each change is o
 - **A used note ends the vote for all that hear of it,** and so does yielding to a restart's claim. A closed job then chooses among its saved states, the copies included.
 - **A force records the lines and generations that it knew of.** It lapses once another run has saved. After an hour it no longer lets its worker found alone, since a machine that returns weeks later may be the first to start, and hear nobody. That clock is the machine's own, and a wrong one costs a repeated command.
 
-`tests/start/test_sequences.py` plays all this on a seeded clock. It found four faults of the first version: a stale force and an open vote waited for each other, a take-over that could not win never gave the role back, a force went back past a later handover, and a later provisional note did not end an earlier vote.
+[One decider](one-decider-for-starts.md) now holds these rules. `tests/start/test_sequences.py` plays all this on a seeded clock. It found four faults of the first version: a stale force and an open vote waited for each other, a take-over that could not win never gave the role back, a force went back past a later handover, and a later provisional note did not end an earlier vote.
 
 ## What failed
 

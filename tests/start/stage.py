@@ -6,6 +6,7 @@ Each process is a thread, and only one runs at a time. Notes and checkpoints are
 import asyncio
 import contextlib
 import contextvars
+import os
 import selectors
 import threading
 from types import SimpleNamespace
@@ -50,14 +51,18 @@ class Machine:
     def __init__(self, name, skew_s):
         self.name, self.skew_s = name, skew_s
         self.serve = self.process = None
+        self.is_down = False
+        """It has crashed, and its process is yet to be cleared away."""
         self.awake = asyncio.Event()
         self.awake.set()
 
     @contextlib.contextmanager
     def acting(self):
+        """The block ends early if this machine crashes."""
         token = _machine.set(self)
         try:
-            yield
+            with contextlib.suppress(Killed):
+                yield
         finally:
             _machine.reset(token)
 
@@ -70,9 +75,9 @@ class Machine:
         process, self.process = self.process, None
         if process:
             process.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
+            with contextlib.suppress(asyncio.CancelledError, Killed):
                 await process
-        self.serve = None
+        self.serve, self.is_down = None, False
 
     async def _drive(self, program):
         thread, held = Thread(program), []
@@ -131,6 +136,31 @@ def wait_for(coroutine):
     return threading.current_thread().wait_for(coroutine)
 
 
+def crash_at_writes(patch, crashes):
+    """`crashes(machine, where)` is asked around each renaming or deletion of a machine's file."""
+
+    def point(where):
+        if (own := _machine.get(None)) and (own.is_down or crashes(own, where)):
+            own.is_down = True
+            raise Killed
+
+    def guarded(write):
+        def writing(*paths, **options):
+            name = os.path.basename(paths[-1])
+            if name.startswith(".") or not os.path.lexists(paths[0]):
+                return write(*paths, **options)
+            point(f"before it can {write.__name__} {name}")
+            result = write(*paths, **options)
+            point(f"after it could {write.__name__} {name}")
+            return result
+
+        return writing
+
+    for name in "link", "rename", "replace", "unlink":
+        patch.setattr(os, name, guarded(getattr(os, name)))
+    patch.setattr(files, "exchange", guarded(files.exchange))
+
+
 def install(patch, loop, machines, dice):
     """Replaces the sockets, the clocks, the certificates and the disk's syncs."""
 
@@ -144,11 +174,13 @@ def install(patch, loop, machines, dice):
             return decoder.decode(msgspec.msgpack.encode(request)), b""
 
         await asker.awake.wait()
+        if asker.is_down:
+            raise wire.NoAnswer(address)
         try:
             async with asyncio.timeout(patience_s):
                 await delay()
                 await there.awake.wait()
-                if not there.serve:
+                if not there.serve or there.is_down:
                     raise wire.NobodyListens(address)
                 link = SimpleNamespace(peer=credentials, receive=receive, send=answers.append)
                 with there.acting():
@@ -157,6 +189,8 @@ def install(patch, loop, machines, dice):
         except TimeoutError:
             raise wire.NoAnswer(address) from None
         await asker.awake.wait()
+        if not answers:
+            raise wire.NoAnswer(address)
         if isinstance(answer := answers[0], wire.Refused):
             raise wire.NoAnswer(answer.reason)
         if isinstance(answer, wire.Status):

@@ -82,12 +82,12 @@ def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:
         notes.withdraw(folder)
         note = notes.read(folder)
     if note and note.origin.run != run.run:
-        notes.update(folder, note.run, lambda note: replace(note.spent(), latest=run))
         source, _, step = run.descent.source.partition("-")
         is_from_copy = run.descent.source == label(note.origin.run, note.step)
         is_from_copy |= (folder / f"{source[:8]}-step-{step}.safetensors").exists()  # A former one.
         if is_from_copy and not run.descent.generation and note.latest != run:
-            notes.note_saved(folder, is_saved=False)
+            notes.note_saved(folder, is_saved=False)  # First, or a crash would leave it for good.
+        notes.update(folder, note.run, lambda note: replace(note.spent(), latest=run))
 
 
 async def keep_note(config: Config, name: str, group: GroupService) -> None:

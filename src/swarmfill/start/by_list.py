@@ -61,7 +61,7 @@ def own_answer(facts: Facts) -> wire.Empty:
     others = tuple(each for each in states if each is not saved)
     own = facts.name, facts.life, neighbors, saved, facts.call.can_found, claims
     ballot = facts.voter.ballot if facts.voter else None
-    return wire.Empty(*own, others, ballot, facts.objection, facts.last_run)
+    return wire.Empty(*own, others, ballot, facts.objection, facts.entered)
 
 
 def _because(reason: str, pause_s: float, reads: tuple[str, ...]) -> Wait:

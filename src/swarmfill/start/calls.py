@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, Self
 
+from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
+from swarmfill.descent import Descent, Origin
 from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch
 from swarmfill.net.link import OtherRelease
-from swarmfill.start import threads
+from swarmfill.start import notes, threads
 from swarmfill.start.actions import Found, Join, Start
 from swarmfill.start.facts import Asks, Call, Misfit
 from swarmfill.start.notes import Note
@@ -83,6 +86,15 @@ def enter(config: Config, ways: Ways) -> Any:
         return _join(config, ways, runner, again)
     finally:
         declared.end()
+
+
+def note_founding(config: Config, name: str, start: Start, ancestor: Ancestor | None) -> Descent:
+    """The descent of the run that is about to begin. What that gives up is stored first."""
+    descent, home = start.descent_from(ancestor), notes.home_of(config, name)
+    if ancestor and home and descent.given_up:
+        with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
+            notes.note_run(home, Origin(ancestor.run, descent))
+    return descent
 
 
 def _found(config: Config, ways: Ways, runner: Runner, action: Found) -> Any:

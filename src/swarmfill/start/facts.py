@@ -119,6 +119,13 @@ class Facts:
         return self.voter.note if self.voter else None
 
     @property
+    def entered(self) -> Origin | None:
+        """The last run, or the one that this worker was founding by force when it was killed."""
+        latest = self.note.latest if self.note else None
+        is_unbegun = self.note and latest and latest.run == self.note.origin.run
+        return latest if is_unbegun else self.last_run
+
+    @property
     def answers(self) -> looking.Answers:
         return self.sight.answers if self.sight else {}
 

@@ -86,7 +86,8 @@ class Note(msgspec.Struct, frozen=True):
     heirs: tuple[str, ...] | None = None
     """Who can replace a founder that has no copy. None if the run's release did not say."""
     latest: Origin | None = None
-    """The last run that this worker has entered since."""
+    """The last run that this worker has entered since. Until a run that it founds by force has an
+    id, this one's stands in."""
     founds: bool = True
     """Its program had called `found`, and may do so at every start."""
 

@@ -14,7 +14,7 @@ from pathlib import PurePath
 from msgspec.structs import replace
 
 from swarmfill.checkpoint.file_format import BadCheckpoint
-from swarmfill.descent import Descent, are_related, line_of
+from swarmfill.descent import Descent, Origin, are_related, line_of
 from swarmfill.errors import ConfigError, NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops import looking, wire
@@ -99,14 +99,14 @@ def _found(facts: Facts, right: Right) -> Action:
         return right.look
     call, note, held = facts.call, facts.note, facts.held
     seen = [*call.seen, *(looking.runs_in(facts.answers) if note or _is_asked(facts) else ())]
-    seen += filter(None, [held and facts.last_run])
+    seen += filter(None, [held and facts.entered])
     descent, warning, used = right.descent, "", None
     if note:
         if not right.is_voted and note.force not in (None, _known_force(facts)):
             named = "`take-over --force` has just named this worker. Start it again"
             return Refuse(error=NoRunFound(named))
         seen += (*note.origins, replace(note.origin, time_ms=int(facts.copied_at_s * 1000)))
-        used = _used_up(note, facts.name if right.is_voted else "")
+        used = _used_up(note, facts.name if right.is_voted else "", descent)
     elif held and not _is_asked(facts):
         # A program that restores at every start does not mean to give up the run that it left.
         for address, group in looking.groups_in(facts.answers).items():
@@ -117,9 +117,13 @@ def _found(facts: Facts, right: Right) -> Action:
     return Found(start=start, terms=right.terms, unused=note, note=used, warning=warning)
 
 
-def _used_up(note: Note, vote: str) -> Note:
-    """It is stored before the founding, so that no restart of this worker can found again."""
-    return replace(note.spent(), voted_for=note.voted_for or vote)
+def _used_up(note: Note, vote: str, descent: Descent | None) -> Note:
+    """It is stored before the founding, so that no restart of this worker can found again.
+
+    What a force has given up stays given up, even if this worker is killed before the run begins.
+    """
+    latest = Origin(note.origin.run, descent) if note.force and descent else note.latest
+    return replace(note.spent(), voted_for=note.voted_for or vote, latest=latest)
 
 
 def _join(facts: Facts, members: Sequence[str], warning: str = "") -> Join:

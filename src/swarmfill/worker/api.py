@@ -18,11 +18,10 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
-from swarmfill.descent import Origin
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
-from swarmfill.start import calls, notes
+from swarmfill.start import calls
 from swarmfill.start.actions import Start
 from swarmfill.start.notes import Note
 from swarmfill.start.runner import Means
@@ -454,15 +453,11 @@ def found_now(
     state_bytes = source.capture().describe().nbytes
     engine = _start(program, source, config, start)
     terms = int(step), reduction, int(size), state_bytes
-    held = ancestry.ancestor_at(int(step), source, state)
-    ancestor, descent = held.run if held else b"", start.descent_from(held)
+    name, held = engine.life.name, ancestry.ancestor_at(int(step), source, state)
+    ancestor, descent = held.run if held else b"", calls.note_founding(config, name, start, held)
     founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
     engine.run(engine.life.found(founding))
     ancestry.forget(source, state)
-    home = notes.home_of(config, engine.life.name)
-    if home and descent.given_up and (run := engine.life.run):
-        with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
-            notes.note_run(home, Origin(run, descent))
     return Worker(engine, state)
 
 

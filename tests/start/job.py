@@ -1,8 +1,9 @@
-"""A job like deploy/train.py's under `--closed`, whose group is a model that knows the truth."""
+"""A job like deploy/train.py's, whose group is a model that knows the truth."""
 
 import asyncio
 import contextlib
 import dataclasses
+import logging
 from types import SimpleNamespace
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.checkpoint import ancestry
-from swarmfill.descent import Descent, Origin
+from swarmfill.descent import Descent, Origin, line_of
 from swarmfill.group.events import Handover, Stage, Standing
 from swarmfill.ops import handover as sidecar
 from swarmfill.start import calls, notes
@@ -21,7 +22,9 @@ from swarmfill.worker import restarting
 from swarmfill.worker.saving import handover
 from swarmfill.worker.saving.saver import Saver
 from tests.ops.statuses import report_of, status_of
-from tests.start.stage import Machine, wait_for
+from tests.start.stage import Loop, Machine, wait_for
+
+log = logging.getLogger(__name__)
 
 
 @dataclasses.dataclass(eq=False)
@@ -44,14 +47,15 @@ class Run:
 
 
 class Job:
-    def __init__(self, folder, dice):
-        self.folder, self.dice = folder, dice
+    def __init__(self, folder, dice, is_closed=True):
+        self.folder, self.dice, self.is_closed = folder, dice, is_closed
+        self.loop, self.crashed, self.restarts = Loop(), [], []
         self.names = "abcde"[: dice.randint(2, 5)]
         skews_s = dice.choice([[0], [-20, 0, 20], [-90_000, 0, 7200]])
         self.machines = {name: Machine(name, dice.choice(skews_s)) for name in self.names}
         self.shares_notes, self.shares_file = dice.random() < 0.5, dice.random() < 0.5
         self.runs, self.savers, self._first_steps, self.violations = {}, {}, {}, []
-        self.told_to_found, self.goes_back, self.history = {"a"}, set(), []
+        self.told_to_found, self.goes_back_to, self.history = {"a"}, None, []
         for name in self.names:
             self.file(name).parent.mkdir(exist_ok=True)
 
@@ -79,19 +83,36 @@ class Job:
             self.machines[name].start(lambda: self._supervised(name))
 
     async def stop(self, name, saves):
+        if self.run_of(name) and saves:
+            self.save(name)
+        self._leave(name, saves)
+        await self.machines[name].kill()
+
+    def crash(self, machine):
+        """It is called within a write. A supervisor starts the machine again."""
+
+        async def restart():
+            await machine.kill()
+            await asyncio.sleep(40 * self.dice.random() ** 2)
+            if had_started:
+                self.start(machine.name)
+
+        had_started = bool(machine.process)
+        self.crashed.append(machine.name)
+        self._leave(machine.name, saves=False)
+        self.restarts.append(self.loop.create_task(restart()))
+
+    def _leave(self, name, saves):
         if run := self.run_of(name):
-            if saves:
-                self.save(name)
             run.members.remove(name)
             run.has_stopped |= not saves and len(run.members) < 2
-        await self.machines[name].kill()
 
     def save(self, name):
         run = self.run_of(name)
         with self.machines[name].acting():
             path = self._published(name, run).save(self.file(name), stalled=run.has_stopped)
-        self.history.append(path.read_bytes())
-        notes.note_saved(self.notes(name))
+            self.history.append(path.read_bytes())
+            notes.note_saved(self.notes(name))
 
     def train(self, run):
         run.step += self.dice.randint(1, 40)
@@ -102,19 +123,25 @@ class Job:
     async def hand_over(self, run):
         """Some die before their note or their copy, and one may miss the end and stay behind."""
         names = self.dice.sample(run.members, len(run.members))
+        members = {each: SimpleNamespace(address=f"{each}:1") for each in names}
+        known = {"members": members, "voters": names, "ranked": names, "witnesses": tuple}
+        view = SimpleNamespace(**vars(run) | known, reduction="mean", length=None)
+        for name in names:
+            with self.machines[name].acting():
+                sidecar.enlist(self.notes(name), view)
+        if not run.is_live:
+            return
+        names = [each for each in names if each in run.members]
         addresses = tuple(f"{each}:1" for each in names)
         terms = (names[0],), 0, 8, (), Stage.ENDED, b"", len(names), addresses
         end = Handover(*terms, tuple(names), tuple(names[1:]))
         place = True, True, 0, len(names), len(names)
         standing = Standing(run.run, run.step, "mean", *place, handover=end, descent=run.descent)
-        members = {each: SimpleNamespace(address=f"{each}:1") for each in names}
-        known = {"members": members, "voters": names, "ranked": names, "witnesses": tuple}
-        view = SimpleNamespace(**msgspec.structs.asdict(standing) | known)
         run.has_stopped = True
         fates = self.dice.choices(["saves", "no copy", "no note", "stays"], [9, 1, 1, 1], k=5)
         for name, fate in zip(names, fates, strict=False):
-            sidecar.enlist(folder := self.notes(name), view)
-            if fate in ("saves", "no copy"):
+            folder = self.notes(name)
+            if fate in ("saves", "no copy") and name in run.members:
                 before = {path: path.read_bytes() for path in folder.glob("*.safetensors")}
                 with self.machines[name].acting():
                     saver = self._published(name, run)
@@ -127,7 +154,7 @@ class Job:
                         lambda _: contextlib.nullcontext(bool),
                         False,
                     )
-                if fate == "no copy":
+                if fate == "no copy" and name in run.members:
                     (folder / notes.read(folder).file).unlink()
                     for path, data in before.items():
                         path.write_bytes(data)
@@ -140,17 +167,17 @@ class Job:
             self.violations.append(f"{names[0]} starts a second run")
         family = parent.run[8:] if parent else self.dice.randbytes(8)
         run = Run(self.dice.randbytes(8) + family, descent, step, parent)
-        told = filter(None, (notes.read(self.notes(name)) for name in self.goes_back))
-        # Another machine that has the very same state may found the run that was forced.
-        forced = {(each.force.descent.line, each.step) for each in told if each.force}
-        if names[0] in self.goes_back or (descent.line, step) in forced:
+        # Another machine that has the very same state may found the run that was asked for.
+        is_new_line = descent.line not in map(line_of, self.runs.values())
+        if step == self.goes_back_to and is_new_line and descent.given_up:
             run.replaces = tuple(self.runs.values())
         elif parent:
             chosen = [each for each in self.runs.values() if each.replaces][-1:]
             if chosen and self._is_first_state(chosen[0], parent, step):
                 run.parent = chosen[0]  # That one was lost before it had saved.
             self._judge(run.parent, step)
-        self.goes_back.clear()
+        log.warning("%s founds %s at %d: %s", names[0], run.run[:4].hex(), step, descent)
+        self.goes_back_to = None
         self.runs[run.run] = run
         for name in names:
             self._enter(name, run)
@@ -197,9 +224,10 @@ class Job:
         run.members.append(name)
         self._first_steps.setdefault(run.run, run.step)
         self.machines[name].serve = serve
-        sidecar.note_entered(self.notes(name), Origin(run.run, run.descent), is_draining=False)
         own = SimpleNamespace(name=name, revocations=SimpleNamespace(reread=bool, entries=()))
         self.savers[name] = Saver(own, "step", lambda: run.run, descent_of=lambda _: run.descent)
+        with self.machines[name].acting():
+            sidecar.note_entered(self.notes(name), Origin(run.run, run.descent), is_draining=False)
 
     def _supervised(self, name):
         while True:
@@ -224,7 +252,8 @@ class Job:
 
         def found(config, start, note):
             held = held_at(at := note.step if note else step)
-            self.begin(held and self.runs[held.run], at, start.descent_from(held), [name])
+            descent = calls.note_founding(config, name, start, held)
+            self.begin(held and self.runs[held.run], at, descent, [name])
 
         def join(config, start):
             linger()
@@ -232,11 +261,13 @@ class Job:
                 raise swarmfill.JoinRefused("there is no run")
             self._enter(name, self.live)
 
-        founds = name in self.told_to_found and swarmfill.should_found(config, closed=True)
+        founds = name in self.told_to_found and swarmfill.should_found(config, self.is_closed)
         self.told_to_found.discard(name)
         step = None
-        if founds or swarmfill.should_restore(config, self.file(name)):
+        if founds or (self.is_closed and swarmfill.should_restore(config, self.file(name))):
             step = restore(self.file(name)) if self.runs else 0
+        elif name == "a" and not self.is_closed and notes.read_final(self.notes(name)):
+            step = 0  # Its script calls `found` at every start, and counts on the note.
         linger()
         means = Means(restarting.own_port, None, restore, held_at)
         calls.enter(config, calls.Ways(means, join, found, step))
