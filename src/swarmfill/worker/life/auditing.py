@@ -169,7 +169,8 @@ class Auditing:
         disputed = life.verification.disputes
         yield from self.inspect() if life.check.is_sealed else life.check.hash()
         yield from self.repair_parts(may_fetch=False)
-        is_alone = life.standing and life.standing.members == 1 and not audit_result.against
+        is_named = life.name in (*audit_result.against, *audit_result.outvoted)
+        is_alone = life.standing and life.standing.members == 1 and not is_named
         if is_alone and life.fate.sent and audit_result.root == life.check.sealed_root:
             yield from self.undo_flip(step)  # Its program has not run since it gave that root.
         if life.check.needs_parts:  # The parts are fetched once the worker has caught up.
