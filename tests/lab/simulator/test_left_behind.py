@@ -2,6 +2,7 @@
 
 from swarmfill.bulk.rendezvous import priority
 from swarmfill.lab.simulator.model import Host
+from swarmfill.transfer.fetch.join import Join
 from tests.lab.simulator.staging import (
     flip,
     group,
@@ -98,3 +99,21 @@ def test_a_group_with_no_state_says_so_however_long_its_steps_took():
         world.leave(name)
     world.timeline.run(15)
     assert "no member holds the state" in world.workers["w2"].sidecar.status.stalled
+
+
+def test_a_repair_follows_a_donor_that_withdrew_just_after_it_had_served(monkeypatch):
+    world = group("a", log_steps=10)
+    spare = world.join(Host("spare"), ["w0"], standby=True)
+    take_steps(world, 3)
+    pin, followed = Join._pin, []
+
+    def pin_after_a_withdrawal(join, *terms):
+        join.roster.members["w0"].fail("it has withdrawn its state", join.now)
+        join.roster.known.clear()
+        return pin(join, *terms)
+
+    monkeypatch.setattr(Join, "_pin", pin_after_a_withdrawal)
+    monkeypatch.setattr(spare, "_follow", lambda run, step, sources: followed.append(sources))
+    world.pause("spare", 8.0)
+    world.run_until(lambda: followed, "it never pulled")
+    assert followed[0][0] == "w0"
