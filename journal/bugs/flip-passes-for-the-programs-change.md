@@ -19,6 +19,6 @@ A bit that flipped there gave the same bytes as such a change.
 
 **Fix.** [One rule](../one-rule-for-changes.md): tensors change only in `apply` or in a declared block, and plain values, such as that rate, are free. No changed state wins, is saved, or is returned by a join.
 
-**What is left.** A lone worker keeps a flip in a plain value. A flip in a frozen weight can reach that worker's offers until it is next hashed. A live `pull` from the only member of a state without the PyTorch adapter can hold a flip that the member has yet to find. Plain `DiLoCo` seals its whole state beside the trainer, so a change of its frozen weights in the middle of an `apply` counts as part of that `apply`.
+**What is left.** A lone worker keeps a flip in a plain value. A flip in a frozen weight can reach that worker's offers until it is next hashed. Plain `DiLoCo` seals its whole state beside the trainer, so a change of its frozen weights in the middle of an `apply` counts as part of that `apply`.
 
 **Tests.** The stories "a lone worker's seal" and "the only member's seal" in `tests/lab/simulator/test_self_check.py`, `tests/worker/test_editing.py`, and `tests/outer/test_frozen_flips.py::test_any_other_copy_repairs_it_and_a_lone_worker_stops`.

@@ -14,6 +14,8 @@ Subject: States. Rank 2. Fixed.
 
 **Fix.** The sidecar keeps the last root that its trainer gave, with a gradient or without, and a copy that is set aside keeps its own. A survivor that differs from that is listed as "may be damaged", unless two independent copies agree. `recover` then asks for `--from`, and `pull` saves it beside the checkpoint's name. The judge now fails a recovery that hides this.
 
+A `pull` from a run that was still alive had the same fault, if its only member had yet to find the flip. A donor now says with its root whether its tensors differ from their seal, and a checkpoint refuses such a root. Plain values are not compared there, since a program may set them.
+
 **What failed.** Comparing with the root from just after `apply` would have doubted every program that sets a plain value between steps, and would have missed a step that has no seal.
 
 **Cost.** An unattended `recover` stops in those cases.

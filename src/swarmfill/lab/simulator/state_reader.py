@@ -58,10 +58,13 @@ class StateReader:
         """At how many steps a checkpoint has made the trainer wait."""
         self._change: Callable[[], None] | None = None
         self._freezing = False
+        self._seal = b""
 
     # The trainer.
 
     def publish(self, step: int) -> None:
+        check = self._worker.life.check
+        self._seal = check.sealed_root if check.is_sealed and not check.parts else b""
         self.offer(step, None, self.versions(step))
 
     def withhold(self, step: int) -> None:
@@ -228,7 +231,9 @@ class StateReader:
         if cut is self._whole and len(roots) > 1:
             self._world.roots[whole_root(roots)] = model.root_of(state)
         root = b"".join(seals.roots.values()) if seals and cut is self._whole else b""
-        return _Reading(_READ_S, ipc.Rooted(serial, step, cut.shape.layout, roots, b"", root))
+        changed = cut is self._whole and self._seal not in (b"", model.root_of(state))
+        rooted = ipc.Rooted(serial, step, cut.shape.layout, roots, b"", root, changed)
+        return _Reading(_READ_S, rooted)
 
     def _describe(self, read: ipc.Describe, window: Window) -> _Reading:
         if refusal := self._refusal(read.serial, [COMMON]):

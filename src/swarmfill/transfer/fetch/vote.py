@@ -67,6 +67,7 @@ class _Ballot(NamedTuple):
     credit: wire.Credit
     sealed: bytes
     """What the log would hold for this state, if its parts have seals."""
+    changed: bool
 
     @property
     def root(self) -> bytes:
@@ -125,7 +126,8 @@ class Vote:
             and member.opened
             and answer.roots.keys() == {COMMON, WHOLE}
         ):
-            ballot = _Ballot(answer.roots, self._asked[member], member.opened.credit, answer.sealed)
+            checks = member.opened.credit, answer.sealed, answer.changed
+            ballot = _Ballot(answer.roots, self._asked[member], *checks)
             self._votes.setdefault(member.name, ballot)
             self._first_s = now - self._began if self._first_s is None else self._first_s
 
@@ -175,6 +177,9 @@ class Vote:
             or any(name in roster.proven_members for name in votes)
         )
         if enough and juried and len(lead) >= self._least and finding.root:
+            if self._needs_seal and (names := [n for n in lead if self._votes[n].changed]):
+                self.split = True
+                return f"the state of {names[0]} has changed at step {self._step} with no update"
             if (trouble := self._hear_seconds(root, now)) is not None:
                 return trouble
             self.root, self.roots = root, self._votes[lead[0]].roots
@@ -205,6 +210,12 @@ class Vote:
         )
         sealed = any(each.sealed for each in self._votes.values())
         return bool(self._logged and (early or sealed)) and not terms.authority
+
+    @property
+    def _needs_seal(self) -> bool:
+        """No audit checks a checkpoint. A run that has ended may have no better copy to give."""
+        terms, credits = self._roster.terms, self._roster.credits.values()
+        return terms.salvage and not (terms.authority or all(each.ended for each in credits))
 
     @property
     def _undialable(self) -> set[str]:

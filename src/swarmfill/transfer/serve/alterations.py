@@ -5,21 +5,28 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from swarmfill.state.layout import Capture, watch
-from swarmfill.transfer.division import whole_root
+from swarmfill.transfer.division import WHOLE, whole_root
 
 Roots = dict[int, bytes]
 
 
 class Alterations:
-    """Of one step, for a capture that has `watch`.
+    """Of one step. Passing ones show only in a capture that has `watch`.
 
-    `seal` is the root that the worker took after the update. Only a step without one costs a hash.
+    `seal` is the root that the worker took after the update, and `tensors` its tensors' share of
+    that. Only a step without one costs a hash.
     """
 
-    def __init__(self, capture: Capture, seal: bytes, is_lent: Callable[[], bool]) -> None:
+    def __init__(
+        self, capture: Capture, seal: bytes, is_lent: Callable[[], bool], tensors: bytes = b""
+    ) -> None:
         self._seal = seal if hasattr(capture, "watch") else b""
         self._has_changed: Callable[[], bool] = bool if seal else watch(capture)
-        self._is_lent = is_lent
+        self._is_lent, self._tensors = is_lent, tensors
+
+    def has_changed(self, roots: Roots) -> bool:
+        """Whether these are the roots of other tensors than the sealed ones."""
+        return bool(self._tensors) and roots.get(WHOLE, self._tensors) != self._tensors
 
     def unaltered(self, read: Callable[[], Roots]) -> Roots | None:
         """The whole state's roots, or None if they may be those of other values.

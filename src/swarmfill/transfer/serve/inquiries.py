@@ -85,7 +85,13 @@ class Inquiries:
             case ipc.Rooted(step=step, layout=layout, roots=roots) if self._membership.verified:
                 other = wire.OtherLayout(session.number, layout)
                 answer = wire.Roots(
-                    session.number, step, layout, roots, reply.arrangement, reply.sealed
+                    session.number,
+                    step,
+                    layout,
+                    roots,
+                    reply.arrangement,
+                    reply.sealed,
+                    reply.changed,
                 )
                 session.send(answer if roots else other)
         if read.exact:

@@ -161,6 +161,7 @@ class Rooted(Message, frozen=True):
     roots: dict[int, bytes]
     arrangement: bytes = b""
     sealed: bytes = b""
+    changed: bool = False
 
 
 class Missed(Message, frozen=True):

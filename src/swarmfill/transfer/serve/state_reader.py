@@ -96,11 +96,13 @@ class StateReader:
         versions: Versions = UNVERSIONED,
         layout: bytes = b"",
         seal: bytes = b"",
+        tensors: bytes = b"",
     ) -> None:
         """The state is at this step, and read-only until `changing` or `withdraw`.
 
         A worker that is still joining, or is damaged, names the shards that it lacks. They are
-        numbered as in `layout`, by default that of the `versions`. `seal` is for `Alterations`.
+        numbered as in `layout`, by default that of the `versions`. The roots in `seal` and
+        `tensors` are for `Alterations`.
         """
         queue = self._queue
         if step < queue.oldest:
@@ -111,7 +113,8 @@ class StateReader:
             saved = {reader.step: runs_of(each.saved) for reader, each, _ in self._snapshots()}
         facts = time.monotonic(), self._apply_s, versions, saved if self._guard else None
         published = ipc.Published(step, lacking, *facts)
-        alterations = Alterations(capture, seal, self._may_be_altered) if lacking is None else None
+        sealed = capture, seal, self._may_be_altered, tensors
+        alterations = Alterations(*sealed) if lacking is None else None
         shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.

@@ -276,8 +276,11 @@ class StepReader:
         whole = self.layout.whole
         if not isinstance(read, ipc.Describe):
             roots = self._unaltered(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
-            sealed = self._attest()
-            self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots, b"", sealed))
+            checks = (
+                self._attest(),
+                bool(self._alterations and self._alterations.has_changed(roots)),
+            )
+            self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots, b"", *checks))
         elif read.piece is not None:
             piece = attached_to(self.capture, read.piece)
             described = ipc.Described(read.serial, self.step, whole.shape.layout, len(piece))

@@ -35,11 +35,15 @@ class Blocks(NamedTuple):
     """The root of the layout and the plain values."""
     tensors: tuple[Tensor, ...]
 
+    @property
+    def tensors_root(self) -> bytes:
+        return xxh3_128_digest(self.hashes[WHOLE])
+
     def with_values_of(self, now: Blocks) -> Blocks:
         """These tensors with the plain values of `now`. A new layout is no change of values."""
         if self.tensors != now.tensors:
             return self
-        root = whole_root({COMMON: now.common, WHOLE: xxh3_128_digest(self.hashes[WHOLE])})
+        root = whole_root({COMMON: now.common, WHOLE: self.tensors_root})
         return self._replace(root=root, common=now.common)
 
     def changed_in(self, now: Blocks) -> tuple[str, ...]:

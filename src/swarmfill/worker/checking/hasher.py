@@ -28,6 +28,12 @@ class Hasher:
         """The least of the last few times. The first alone may include a kernel's compilation."""
         return min(self._costs_s) if len(self._costs_s) > 1 else 0.0
 
+    @property
+    def sealed_tensors(self) -> bytes:
+        """The tensors' share of `sealed`, which no program may change."""
+        blocks = self._blocks(self.sealed)
+        return blocks.tensors_root if blocks else b""
+
     def start(self, capture: Capture) -> None:
         """Begins the next `root` in the background."""
         self._running = self._running or self._background.submit(self._hash_unswapped, capture)
