@@ -31,10 +31,16 @@ The third was chosen. It is `group/leader/disputes.py`, and applies only while a
 2. If another holder has computed the logged root for itself, a lone disputed copy is outvoted and repaired.
 3. If no member has an undisputed copy and nobody else can be expected, the disputed members stop with rescue files. The leader waits up to a minute for holders that lag, as a tie waits for the evicted.
 
+## What random stories then found
+
+2,600 short random stories of lagging holders, one flip and departing trainers were played against the judge. They found two more stops of agreeing holders.
+
+- Standbys that are no members inherit no run, and stopped if they were in dispute when the last member left. That rule was older than the status that marks them as suspect. They now stay like any other standby, so `recover` takes two that agree, and asks about one.
+- A new leader did not wait for a paused standby that only the last leader had heard. It now waits for every follower that the log lists.
+
 ## What remains
 
 - A disputed heir that already has a rank stops at once, since its gradient may have carried its root to the leader.
 - If the sound holder has trained a step before the flipped one reaches the step in dispute, the next audit is one against one. Both stop with rescue files.
-- Standbys that are no members do not inherit a run. If they are in dispute when the last member leaves, they stop with rescue files.
 
 The tests are in `tests/lab/simulator/test_disputed_heirs.py`. `tests/worker/test_disputed_heirs.py` plays the first two outcomes on real workers.

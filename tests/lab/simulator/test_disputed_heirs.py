@@ -112,3 +112,37 @@ def test_nor_does_it_wait_for_ever():
     world, (heir, _) = left_to_two_laggards(["h"], False, (3.0, 1000.0))
     world.timeline.run(70)
     assert heir.lane.dead
+
+
+@pytest.mark.parametrize("job", [{}, GUARDED])
+@pytest.mark.parametrize(("flipped", "names"), [("w0", "hi"), ("w0", "h"), ("h", "h")])
+def test_standbys_that_outlast_the_run_in_dispute_start_one_only_if_two_agree(flipped, names, job):
+    world = group("a", **job)
+    spares = [world.join(Host(name), standby=True) for name in names]
+    take_steps(world, 8)
+    said = listen(world)
+    for name in names:
+        world.pause(name, 3.0, trainer_only=True)
+    world.workers[flipped].flip_in_apply()
+    world.timeline.run(2)
+    world.leave("w0")
+    world.timeline.run(10)
+    assert all(each.life.verification.disputes for each in spares) and not said("fails")
+    if question := world.recover(spares):
+        assert names == "h" and "h (may be damaged)" in str(question)
+    else:
+        world.settle()
+        assert names == "hi" and all(each.training for each in spares)
+
+
+def test_a_standby_that_the_heir_has_never_heard_is_waited_for():
+    world = group("a")
+    holders = [world.join(Host(name, stable=name == "h"), standby=True) for name in "hi"]
+    take_steps(world, 10)
+    world.pause("h", 3.0)
+    world.pause("i", 6.0)
+    world.workers["w0"].flip_in_apply()
+    world.timeline.run(2)
+    world.leave("w0")
+    world.timeline.run(15)
+    assert not any(each.lane.dead or each.life.verification.disputes for each in holders)

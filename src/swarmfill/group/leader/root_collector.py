@@ -110,8 +110,11 @@ class RootCollector:
 
     def may_yet_help(self) -> bool:
         """Somebody may bring an undisputed state, or a second vote for a disputed one."""
-        is_sound = any(not each.disputes for each in self.root_reports().values())
-        return bool(is_sound or self.unheard() or self.expected()) and self._waited_s() < _RETURN_S
+        context, heard = self._context, self.root_reports()
+        is_sound = any(not each.disputes for each in heard.values())
+        listed = (each for each in context.view.followers if each.name not in heard)
+        is_coming = self.unheard() or self.expected() or not all(map(context.peers.gone, listed))
+        return bool(is_sound or is_coming) and self._waited_s() < _RETURN_S
 
     def _waited_s(self) -> float:
         """Starts the wait, if this round has not had one."""

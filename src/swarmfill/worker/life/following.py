@@ -17,6 +17,11 @@ from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__package__)
 
+_IN_DISPUTE = (
+    " This copy differs from the root that they logged, so it is in doubt unless another has "
+    "computed the same."
+)
+
 
 class Following:
     def __init__(self, life: LifeState, auditing: Auditing) -> None:
@@ -170,7 +175,7 @@ class Following:
         if not life.is_verified:  # Its repair must give up, so that the old copy is put back.
             raise JoinRefused("every member has left the run")
         if life.verification.disputes:
-            raise verification.left_in_dispute(life.step)
+            ended += _IN_DISPUTE
         log.warning("%s `pull` and `recover` can use this copy until it is stopped.", ended)
         life.stalled, kinds = ended, (events.Standing, events.Behind)
         while not any(isinstance(news, kinds) and news.run != life.run for news in life.news):
