@@ -9,7 +9,7 @@ by their size. It caused five bugs, and left a sixth open, because a large offer
 | Only if two of three in a row are | Most of ten rare samples were still lost under plain `DiLoCo`. |
 | Only if most of a worker's parts are | A rare sample [in a dense model](bugs/rare-sample-in-a-dense-model-is-held-back.md) kept 58% of its effect. Pairs and first offers [had no guard](bugs/first-wild-offers-pass.md). |
 | Only after two rounds in a row | Not built. Two rounds at a wrong rate ruin the model, and two rare samples in a row would still be cut. |
-| Refuse a joiner with any other rate | Not built. A run could no longer change its rate by restarting its workers in turn. |
+| Refuse a joiner with any other rate | Not built then, since a run could no longer change its rate by restarting its workers in turn. [It is now](recorded-inner-settings.md), with a declaration for that. |
 | Give every joiner the group's rate, as `Replica` does | Not built. A worker with a larger batch may rightly have a few times the rate. |
 | Compare the rates, and lower one that is over eight times the group's | [A sound worker was held to a wrong one's rate](bugs/low-rate-survivor-holds-back-the-sound.md), and did 2% of its work. |
 | Compare the rates, and refuse a worker that is over eight times the run's | Two low workers of five [threw out the three sound ones](bugs/low-minority-throws-out-the-sound.md) after a pause of 4 s. A worker with [the same program](bugs/same-program-refused-at-schedules-restart.md) was refused, and so was one with [another optimizer](bugs/other-optimizer-refused-by-its-name.md). |

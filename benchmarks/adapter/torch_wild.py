@@ -66,7 +66,7 @@ def work(options, index, config, progress):
     sampler = swarmfill.Sampler(len(rows), BATCH, epochs=None, **share) if options.sampler else None
     scheme, more = (DiLoCo, {}) if options.plain else (StreamingDiLoCo, {"parts": 10})
     terms = {"inner_steps": ROUND, "clip_norm": 1.0, "sampler": sampler, **more}
-    replica = scheme(model, optimizer, scheduler, **terms)
+    replica = scheme(model, optimizer, scheduler, inner_differs=last, **terms)
     while last and progress.value < options.joins_at:
         time.sleep(0.05)
     size, next_look = options.workers - bool(options.joins_at), 0

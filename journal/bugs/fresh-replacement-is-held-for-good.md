@@ -14,8 +14,8 @@ That is what [keeps a wild worker held when it is left alone](held-worker-is-rel
 A new or held worker with at most three times the run's rate may be compared with that median, scaled to the run's present rate, until its offers have come down to four times the others'. A rate only ever excuses a worker, so it cannot
 [throw out a sound one](low-minority-throws-out-the-sound.md). An optimizer that keeps no more than a momentum gets no excuse: SGD's steps are no larger when it is new, and wild gradients would pass.
 
-The run's own schedule may raise the rate while no sound offer comes. An independent test found that this held the replacement too. So each worker also declares a digest of its schedulers and their first rates,
-and while every trainer is in doubt, one with the run's digest tells the run's rate. No digest covers a `LambdaLR`'s function, so there is none if the first rate is 1 or the present one is over three times it.
+The run's own schedule may raise the rate while no sound offer comes. An independent test found that this held the replacement too. So while every trainer is in doubt,
+one that has [the run's recorded settings](../recorded-inner-settings.md) tells the run's rate. At first a digest of its schedulers stood for those.
 Any other replacement with a higher rate still waits for a majority, since [a meant rate looks like a mistyped one](screening-sees-only-sizes.md).
 
 **A wrong guess.** At first the allowance held only if no other trainer was left. A sound joiner beside one old trainer was then held for hundreds of syncs, which failed another test under load.

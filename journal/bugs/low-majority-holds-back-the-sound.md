@@ -1,14 +1,14 @@
 # If most workers have a far too low rate, the sound one is held back
 
-Subject: Training. Rank 2. Limit.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** a model, which put back a test that b68da80e had deleted.
 
-**How it shows.** With rates of 1e-5, 1e-5 and 1e-3, the weights move 5e-6 to 1.2e-5 a step under the three schemes, where they once moved over 1e-4. The log names the third worker as held back, and says that the others' rate may be too low.
+**How it showed.** With rates of 1e-5, 1e-5 and 1e-3, the weights moved 5e-6 to 1.2e-5 a step under the three schemes, where they had once moved over 1e-4. The log named the third worker as held back, and said that the others' rate might be too low.
 
 **Cause.** The majority's offers set the usual size.
 
-**Why it must stay.** The same three programs, on the same data, are also two sound workers beside one whose rate is 100 times too high. Nothing that a worker can measure or declare differs between the two runs, and the second
+**Why no screening can tell.** The same three programs, on the same data, are also two sound workers beside one whose rate is 100 times too high. Nothing that a worker can measure or declare differs between the two runs, and the second
 needs the third worker held. The order of joining does not help, since the founder may have either mistake. Of the two errors the rule makes the smaller: holding back a sound worker slows the run and is logged,
 while counting a wild one [ruins the model](one-wrong-rate-ruins-streaming.md).
 
@@ -24,4 +24,6 @@ It ran this bug's three tests, and nine in which one worker has 1,000 times the 
 
 The last has no default, and needs the owner to type the rate a second time. A program that passes one variable to both is the second row again. It was not kept.
 
-**Test.** `tests/known/test_low_majority.py`
+**Fix.** Nothing has to decide which rate is right. The run [records its founder's](../recorded-inner-settings.md), and the first worker that differs is refused with both figures, before it trains. The owner then knows which one is the mistake.
+
+**Test.** `tests/torch/schemes/test_low_majority.py::test_a_sound_worker_is_told_that_most_have_a_far_too_low_rate`

@@ -8,8 +8,6 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** The digest of a05b1ee0 covers neither an optimizer with no scheduler nor a `LambdaLR`'s function.
 
-**Fix.** Where the digest does not cover every rate, a worker claims it only for a rate that has risen from the run's.
+**Fix.** Where the digest does not cover every rate, a worker claimed it only for a rate that had risen from the run's. [The run's recorded settings](../recorded-inner-settings.md) have since replaced the digest.
 
-**Cost.** Under such a schedule, a sound replacement whose first rate is over three times the last one known is not excused.
-
-**Test.** `tests/outer/test_new_optimizers.py::test_a_digest_vouches_for_a_replacements_first_rate_only_if_it_covers_it`
+**Test.** `tests/outer/test_new_optimizers.py::test_a_replacements_first_rate_is_the_runs_only_if_it_has_the_runs_recipe`

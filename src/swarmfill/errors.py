@@ -60,6 +60,22 @@ class LayoutMismatch(SwarmfillError):
         )
 
 
+class InnerMismatch(LayoutMismatch):
+    """A DiLoCo worker's inner optimizer, rates or schedule differ from the run's."""
+
+    def __init__(self, setting: str, ours: str, theirs: str, revision: str) -> None:
+        super().__init__(setting, ours, theirs)
+        self.args, self._revision = (setting, ours, theirs, revision), int(revision)
+
+    def __str__(self) -> str:
+        return (
+            f"Cannot join: the inner {self.tensor} is {self.ours} here but {self.theirs} in the "
+            f"run. {_OUTCOMES[self.state_changed]} Use the run's. If this worker is meant to "
+            "differ, pass inner_differs=True. To change the run's, restart the workers with the "
+            f"new settings and inner_revision={self._revision + 1}."
+        )
+
+
 class JoinRefused(SwarmfillError):
     """The join could not get a verified state. If `state_changed`, the state is partly loaded."""
 

@@ -15,7 +15,7 @@ class Run:
 
     def __init__(self, parts, dealt):
         self.memory, self.parts, self.dealt = Memory.of(parts), parts, dealt
-        self.histories, self.steps, self.norms, self.digest = {}, {}, {}, (0, False)
+        self.histories, self.steps, self.norms, self.conforming = {}, {}, {}, ""
 
     def rounds(self, count, workers, absent=()):
         """Gives those whose offers all counted in full in the last round, and those with any."""
@@ -26,7 +26,7 @@ class Run:
         for name, (rate, _) in workers.items():
             history = self.histories.setdefault(name, History())
             for norm in self.norms.get(name, [1.0]) * (ROUND // self.parts):
-                history.stepped(norm, rate, *self.digest)
+                history.stepped(norm, rate, name in self.conforming)
             unsent = self.steps.get(name, [0] * self.parts)
             self.steps[name] = [each + ROUND // self.parts for each in unsent]
         for _ in range(10):
@@ -144,17 +144,18 @@ def test_a_new_optimizer_may_make_its_own_later_gradients_large(run):
     assert run.rounds(8, workers)[0] == workers.keys()
 
 
-@pytest.mark.parametrize("is_whole", [False, True])
-def test_a_digest_vouches_for_a_replacements_first_rate_only_if_it_covers_it(run, is_whole):
-    run.digest = 7, is_whole
+@pytest.mark.parametrize("conforms", [False, True])
+def test_a_replacements_first_rate_is_the_runs_only_if_it_has_the_runs_recipe(run, conforms):
+    run.conforming = "abcde" + "x" * conforms
     run.rounds(1, dict.fromkeys("abcde", (0.5, 1.0)))
     run.rounds(1, {"x": (50, 100)}, absent="abcde")
-    assert bool(run.rounds(10, {"x": (50, 100)})[1]) == is_whole
+    assert bool(run.rounds(10, {"x": (50, 100)})[1]) == conforms
 
 
-def test_nor_for_a_rate_that_had_left_the_runs_before_the_others_went(run):
-    run.digest, sound = (7, False), dict.fromkeys("abcde", (0.5, 1.0))
+def test_nor_is_a_rate_that_had_left_the_recipe_before_the_others_went(run):
+    run.conforming, sound = "abcde", dict.fromkeys("abcde", (0.5, 1.0))
     run.rounds(1, sound)
+    run.conforming = "abcd"
     run.rounds(4, sound | {"e": (50, 100)})
     run.rounds(1, {"e": (50, 100)}, absent="abcd")
     assert not run.rounds(10, {"e": (50, 100)})[1]

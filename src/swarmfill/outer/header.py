@@ -8,6 +8,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from swarmfill.data.lending import Report
+from swarmfill.outer.recipe import Recipe
 from swarmfill.outer.screening import Claim
 
 
@@ -58,6 +59,8 @@ class Header(NamedTuple):
     """How many syncs it wants in the step after the next, if offers are given early."""
     rests: bool = False
     """The sampler had no batch for its trainer's last commit."""
+    recipe: Recipe | None = None
+    """Its own, if that is to replace the run's."""
 
     def entry(self, at: int) -> Entry:
         """A worker with no entry for one of the step's syncs has sent no offer for it."""

@@ -2,14 +2,25 @@
 
 from __future__ import annotations
 
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from swarmfill.errors import ProtocolError
+from swarmfill.group.events import MAX_NOTE_BYTES
+from swarmfill.outer.recipe import Recipe
 from swarmfill.updates.results import Update
 
 T = TypeVar("T")
+
+
+def encoded(said: Any, own: Recipe | None, run: Recipe | None) -> bytes:
+    """Adds the worker's `own` recipe if that replaces the run's. A full note puts that off."""
+    if own and own.replaces(run):
+        note = msgspec.msgpack.encode(said._replace(recipe=own))
+        if len(note) <= MAX_NOTE_BYTES:
+            return note
+    return msgspec.msgpack.encode(said)
 
 
 def notes_of(update: Update, kind: type[T]) -> dict[str, T]:

@@ -193,6 +193,7 @@ class OuterState:
             syncs.append(Sync(number, {} if screening.void else counted, screening, owed))
             held.update(screening.held)
         if syncs:
+            self.memory = self.memory.revised({name: each.recipe for name, each in headers.items()})
             self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         return Outcome(headers, syncs, screening if screening.put_off else None, screening.memory)
 

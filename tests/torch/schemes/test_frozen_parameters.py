@@ -148,6 +148,25 @@ def test_a_named_matrix_is_averaged_and_a_joiner_must_name_it_too(configs, schem
     assert (final(model, replica).base.weight - 2).abs().max() < 0.03 < (before - 2).abs().min()
 
 
+def test_a_tied_matrix_counts_as_trained_under_each_of_its_names():
+    model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False), nn.Linear(4, 4))
+    model[2].weight, model[2].bias = model[0].weight, frozen(torch.zeros(4))
+    assert MAKERS["diloco"](model, torch.optim.SGD(model.parameters(), 1))._averaged.size == 4
+
+
+@each_scheme
+def test_the_error_for_one_that_moves_unnamed_tells_how_to_average_it(configs, scheme):
+    built = [build(scheme, averaged_parameters=[]) for _ in range(2)]
+
+    def loop(index, worker):
+        with pytest.raises(swarmfill.SwarmfillError) as caught:
+            train(built[index][0], worker, 10_000, 1 + index)
+        return str(caught.value)
+
+    errors = together(configs, [replica for _, replica in built], loop)
+    assert any("router.balance" in each and "averaged_parameters" in each for each in errors)
+
+
 @pytest.mark.parametrize("patterns", [["block.router.weight"], ["count"], "base.weight"], ids=str)
 def test_only_frozen_parameters_can_be_named(patterns):
     with pytest.raises(ConfigError, match="averaged_parameters"):

@@ -55,7 +55,10 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None, most_step
     """
     models = [nn.Linear(64, 1) for _ in makers]
     optimizers = [make(m.parameters()) for m, make in zip(models, makers, strict=True)]
-    replicas = list(map(MAKERS[scheme], models, optimizers))
+    replicas = [
+        MAKERS[scheme](model, each, inner_differs=each is optimizers[-1])
+        for model, each in zip(models, optimizers, strict=True)
+    ]
     before, counted, last = models[0].weight.detach().clone(), [], len(makers) - 1
     ended = threading.Event()
 
@@ -95,7 +98,10 @@ def test_one_workers_wild_offers_are_held_back(
     """The run lasts until the wild worker has made 32 steps, and the others as many."""
     models = [nn.Linear(64, 1) for _ in rates]
     optimizers = [sgd(rate)(m.parameters()) for m, rate in zip(models, rates, strict=True)]
-    replicas = list(map(MAKERS[scheme], models, optimizers))
+    replicas = [
+        MAKERS[scheme](model, each, inner_differs=rate == 1)
+        for model, each, rate in zip(models, optimizers, rates, strict=True)
+    ]
     before, counts, moves = models[0].weight.detach().clone(), [0] * len(rates), []
 
     def loop(index, worker):
@@ -164,7 +170,7 @@ def with_a_wrong_rate_beside_a_fast_bias(scheme):
     models, replicas = [nn.Linear(256, 1) for _ in range(3)], []
     for model, rate in zip(models, (1e-3, 1e-3, 1.0), strict=True):
         groups = [{"params": [model.weight], "lr": rate}, {"params": [model.bias], "lr": 0.02}]
-        replicas.append(MAKERS[scheme](model, torch.optim.SGD(groups)))
+        replicas.append(MAKERS[scheme](model, torch.optim.SGD(groups), inner_differs=rate == 1))
     return models, replicas
 
 
@@ -181,6 +187,7 @@ def one_pass(configs, scheme, rates, each, length=240, apart=False):
             model,
             sgd(rate)(model.parameters()),
             sampler=swarmfill.Sampler(length, shuffle=False, **steps),
+            inner_differs=rate == 100,
         )
         for model, rate in zip(models, rates, strict=True)
     ]
@@ -319,6 +326,7 @@ def test_a_held_worker_stays_held_when_it_is_left_alone(configs, lockstep, schem
             model,
             sgd(rate)(model.parameters()),
             sampler=swarmfill.Sampler(10_000, **steps) if dealt else None,
+            inner_differs=rate == 1,
         )
         for model, rate in zip(models, (1.0, 1e-3), strict=True)
     ]

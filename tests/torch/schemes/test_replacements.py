@@ -31,6 +31,7 @@ def test_only_a_sound_replacement_trains_on(configs, caplog, scheme, dealt, case
             model,
             kind(model.parameters(), 1e-3 * times, **options),
             sampler=swarmfill.Sampler(10**6, shuffle=False, **steps) if dealt else None,
+            inner_differs=times > 1,
         )
         for model, times in zip(models, (1, rate), strict=True)
     ]

@@ -16,7 +16,9 @@ def build(rate, parts):
     model = torch.nn.ParameterList([torch.zeros(40, 2, 64)])
     options = {"inner_steps": 40, "parts": parts, "overlap": 0, "outer_momentum": 0}
     optimizer, sampler = torch.optim.SGD(model.parameters(), rate), swarmfill.Sampler(10_000)
-    return model, StreamingDiLoCo(model, optimizer, sampler=sampler, **options)
+    return model, StreamingDiLoCo(
+        model, optimizer, sampler=sampler, inner_differs=rate > 1, **options
+    )
 
 
 @pytest.mark.parametrize("parts", [40, 20])

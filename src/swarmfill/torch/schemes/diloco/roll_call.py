@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmfill.data.lending import Report
+from swarmfill.outer.recipe import Recipe
 from swarmfill.outer.screening import Claim
 from swarmfill.torch.schemes.local.stopwatch import FIRST_STEP_S, NOISE_S, SLOWER, Stopwatch
 
@@ -48,6 +49,8 @@ class Answer(NamedTuple):
     """Its trainer has cut the round short, because of a handover."""
     pending: bool = False
     """It has work to send that no sampler would deal again."""
+    recipe: Recipe | None = None
+    """Its own, if that is to replace the run's."""
 
 
 def length(steps: int, inner_steps: int) -> int:

@@ -86,6 +86,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         inner_steps: int,
         outer: Callable[[list[torch.Tensor]], Optimizer] | None = None,
         clip_norm: float | None = None,
+        inner_differs: bool = False,
+        inner_revision: int = 0,
         weight_copies: Mapping[str, Meaning] | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
@@ -98,7 +100,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
     ) -> None:
         self._inner_steps = inner_steps = require_whole("inner_steps", inner_steps, 1)
         samplers, settings = sampler_entries(sampler, inner_steps)
-        super().__init__(sampler, after_load)
+        super().__init__(sampler, after_load, inner_differs, inner_revision)
         self._model = model
         weights, self.team = open_model(model, constant_buffers, local_buffers, device)
         self._inner = self._spread(
@@ -158,8 +160,6 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """
         self.state.require_values()  # Before a round's start writes to every parameter.
         self._take_model()
-        if self._memory.crowd:
-            self._memory = self._memory.refounded()
         if not self._tally.rounds:
             masters = [each.detach().view(-1) for each in self._vector.params]
             masks.require_none(masters, self._params, decayed=())
@@ -228,6 +228,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self.state.complete()
         answers, self._group_step = notes_of(update, Answer), update.step
         claims = {name: answer.claim for name, answer in answers.items()}
+        if proposed := {name: each.recipe for name, each in answers.items() if each.recipe}:
+            self._memory = self._memory.revised(proposed)
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
             self._tell_progress(update.step, False, answers, self._memory.held)

@@ -7,13 +7,13 @@ import time
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
+from swarmfill.outer import notes
 from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, length
@@ -262,4 +262,5 @@ class PlainSyncThread(SyncThread):
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
             )
-        self._core.commit(values, answer.weight or NO_WEIGHT, note=msgspec.msgpack.encode(answer))
+        note = notes.encoded(answer, self.recipe, memory.recipe)
+        self._core.commit(values, answer.weight or NO_WEIGHT, note=note)

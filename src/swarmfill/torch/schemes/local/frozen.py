@@ -94,6 +94,9 @@ def _chosen(
         if name not in trained and can_average(param) and sharers[param.data_ptr()] == 1
     ]
     if patterns is None:
+        tied = {name: first for name, first in weights.aliases.items() if first in params}
+        params |= {name: params[first] for name, first in tied.items()}
+        trained = {*trained, *(name for name, first in tied.items() if first in trained)}
         chosen = _among_trained(fit, params, trained)
     else:
         if isinstance(patterns, str):

@@ -26,6 +26,7 @@ from swarmfill.torch.schemes.local.copies import reference_digests, require_mean
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import mute_gradients
 from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
+from swarmfill.torch.schemes.local.recipes import RecipeReader
 from swarmfill.torch.schemes.local.schedules import Schedules
 from swarmfill.torch.schemes.local.ties import twins_among
 from swarmfill.torch.schemes.scaling import expects_overflow, undo_backoffs, unscale, update_scale
@@ -85,11 +86,13 @@ class Inner:
         self._own = [InnerOptimizer(each, bool(schedulers), declared) for each in self._optimizers]
         self.references = reference_digests([each.copies for each in self._own], declared)
         """Settings that every worker must share, since no join or restore sets a reference."""
+        firsts = {id(param): twins.get(name, name) for name, param in self.stepped.items()}
+        self.recipes = RecipeReader(self._optimizers, schedulers, firsts)
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
         self._norm, self._had_gradient = 0.0, False
         self._rates: set[float] = set()
-        self._tag = 0
+        self._is_by_recipe = False
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
@@ -141,15 +144,14 @@ class Inner:
         """Of the last step, before any clipping."""
         return self._norm
 
-    def adaptive_rate(self) -> tuple[float, int, bool]:
+    def adaptive_rate(self) -> tuple[float, bool]:
         """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum.
 
-        With it comes the tag of their schedules, and whether that covers every rate.
+        With it comes whether this worker's recipe accounts for them.
         """
         rates = [rate for rate in self._rates if 0 < rate < math.inf]
         adapts = rates and any(each.adapts for each in self._own)
-        is_whole = self._schedules.covered >= len(self._own)
-        return statistics.geometric_mean(rates) if adapts else 0.0, self._tag, is_whole
+        return statistics.geometric_mean(rates) if adapts else 0.0, self._is_by_recipe
 
     def had_gradient(self) -> bool:
         """Whether the last step's was not all zeros."""
@@ -277,8 +279,8 @@ class Inner:
 
     def _step_optimizers(self) -> None:
         # After the step, reading a rate that is a tensor would wait for the device.
-        self._rates = {rate for each in self._own for rate in each.rates}
-        self._tag = self._schedules.tag()
+        rates = [rate for each in self._own for rate in each.rates]
+        self._rates, self._is_by_recipe = set(rates), self.recipes.covers(rates)
         self._stepping = self._stepped = True
         try:
             for each in self._own:

@@ -20,7 +20,6 @@ import xxhash
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.errors import UnsupportedValue
-from swarmfill.outer.screening import LIKE_RATE
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.state import tensors
 
@@ -68,18 +67,6 @@ class Schedules:
         """For another worker's `load`."""
         kinds = [[type(each).__name__ for each in stepping.phases(one)] for one in schedulers]
         self._print = xxhash.xxh3_128_digest(own) if (own := _packed(kinds, *self._first)) else b""
-        held = {id(getattr(each, "optimizer", None)) for each in schedulers}
-        self.covered = 0 if any(map(_has_function, schedulers)) else len(held)
-        """How many optimizers' rates follow from the `tag` alone."""
-
-    def tag(self) -> int:
-        """Equal for equal schedules. It cannot cover a function of the program's, so it is 0 if one
-        may give the rate itself, or has raised it far above the optimizer's own."""
-        for group in self._groups():
-            highest = float(group.get("max_lr") or group.get("initial_lr") or 0)
-            if highest == 1 or float(group.get("lr") or 0) > LIKE_RATE * highest:
-                return 0
-        return int.from_bytes(self._print[:4]) if self._schedulers else 0
 
     def wind(self, step: int) -> None:
         if self._leads is None:  # Only a founder comes here with no load.
@@ -144,11 +131,6 @@ class Schedules:
             for key, value in settings.items():
                 old = group.get(key)
                 group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
-
-
-def _has_function(scheduler: LRScheduler) -> bool:
-    own = (getattr(each, "__dict__", {}) for each in stepping.phases(scheduler))
-    return any("lr_lambdas" in each or any(map(callable, each.values())) for each in own)
 
 
 def _steps_of(scheduler: LRScheduler, default: int) -> int:

@@ -30,6 +30,7 @@ class _SpreadInner:
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
         self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
+        self.recipes = inner.recipes
         team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))

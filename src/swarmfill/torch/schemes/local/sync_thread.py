@@ -18,6 +18,7 @@ import torch
 from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
+from swarmfill.outer.recipe import Recipe
 from swarmfill.outer.screening import History
 from swarmfill.torch.device import devices
 from swarmfill.torch.member import GaveUp
@@ -47,6 +48,8 @@ class SyncThread(ABC):
         self._owner = forks.Owner("worker")
         self._changed = threading.Condition()
         self._history = History(core.step)
+        self.recipe: Recipe | None = None
+        """This worker's, unless it has declared that it differs."""
         self.share = self._share()
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
@@ -99,8 +102,8 @@ class SyncThread(ABC):
             self._changed.notify_all()
         self._thread.join()
 
-    def tell_step(self, norm: float, rate: float, schedule: int, is_whole: bool) -> None:
-        self._history.stepped(norm, rate, schedule, is_whole)
+    def tell_step(self, norm: float, rate: float, conforms: bool) -> None:
+        self._history.stepped(norm, rate, conforms)
 
     def require_running(self) -> None:
         """Raises whatever has ended the thread."""

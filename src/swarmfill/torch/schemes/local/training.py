@@ -15,11 +15,13 @@ from typing import Any, Generic, TypeVar, cast
 import torch
 from torch.utils import _pytree as pytree
 
-from swarmfill.config import Config
+from swarmfill.config import Config, require_whole
 from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.outer.progress import Progress, Timing
+from swarmfill.outer.recipe import Recipe
+from swarmfill.outer.screening import Memory
 from swarmfill.state.arrivals import Arrivals
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.compat.numbers import as_number
@@ -34,6 +36,7 @@ from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.scaling import may_be_overflow
 from swarmfill.torch.state.keeping import values_kept
+from swarmfill.torch.state.restoring import OWN, values_of
 from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
@@ -42,6 +45,8 @@ from swarmfill.worker import api
 
 S = TypeVar("S", bound=SyncThread)
 T = TypeVar("T")
+
+_LAST_REVISION = (1 << 63) - 2
 
 
 class LocalState(TorchState):
@@ -52,7 +57,9 @@ class LocalState(TorchState):
     drains = True
     remedy = (
         "make it before `found`, or inside `with worker.editing():` on a run's only trainer. To "
-        "evaluate other weights, use `editing(undo=True)`"
+        "evaluate other weights, use `editing(undo=True)`. If the loop is meant to move a frozen "
+        "parameter, as it does a router's bias, name it in `averaged_parameters`, which averages "
+        "it like a buffer"
     )
     before_load: Callable[[], None] | None = None
     arrivals: Arrivals | None = None
@@ -62,6 +69,8 @@ class LocalState(TorchState):
     """Seeded: where the inner schedulers were lately."""
     in_step = False
     """No load has begun since the trainer last took the group's news. One may fail half way."""
+    entering_with: Recipe | None = None
+    """A newcomer's recipe, until it has been compared. A member stays if the run's is replaced."""
     _flags: bytes | None = None
 
     @property
@@ -74,7 +83,13 @@ class LocalState(TorchState):
         if self.arrivals:
             self.arrivals.forget()
         self.in_step = False
-        return super().load(description)
+        load = super().load(description)  # It writes nothing yet, and names any other model.
+        if self.entering_with:
+            values = values_of(description)
+            stored = values[OWN]["notes"].get("sizes") or values["outer"].get("sizes")
+            self.entering_with.require_fit(Memory.of(1, stored).recipe)
+            self.entering_with = None
+        return load
 
     def begin_run(self) -> None:
         super().begin_run()
@@ -111,7 +126,16 @@ class LocalTraining(Scheme, Generic[S]):
     _inner: Inner
     _averaged: Averaged
 
-    def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
+    def __init__(
+        self,
+        sampler: Sampler | None,
+        after_load: Callable[[], object] | None,
+        inner_differs: bool,
+        inner_revision: int,
+    ) -> None:
+        self._differs = inner_differs
+        self._revision = require_whole("inner_revision", inner_revision, 0, _LAST_REVISION)
+        self._recipe: Recipe | None = None
         self.sampler, self._after_load = sampler, after_load
         self._lender = Lender(sampler) if sampler else None
         self._borrower = Borrower(sampler)
@@ -158,6 +182,14 @@ class LocalTraining(Scheme, Generic[S]):
         if self.sampler:
             self.sampler.leftover = self._leftover
 
+    def _read_recipe(self) -> Recipe | None:
+        self._recipe = None if self._differs else self._inner.recipes.read(self._revision)
+        return self._recipe
+
+    def _found(self, config: Config, size: int, step: int) -> Worker:
+        self._memory = self._memory.refounded(self._read_recipe())
+        return super()._found(config, size, step)
+
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._joining = True
         try:
@@ -167,7 +199,11 @@ class LocalTraining(Scheme, Generic[S]):
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         self._peer, self._progress = None, Progress()
-        peer = super()._enter(how, config, **options)
+        self.state.entering_with = None if how is api.found else self._read_recipe()
+        try:
+            peer = super()._enter(how, config, **options)
+        finally:
+            self.state.entering_with = None
         self._peer = cast(api.Worker | api.Standby, peer)
         return peer
 
@@ -192,7 +228,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._finished, self.state.in_step = False, True
         self.gave_up = False
         self._sync_thread = thread = self._new_sync_thread(self._core)
-        self.state.before_load = thread.before_reload
+        self.state.before_load, thread.recipe = thread.before_reload, self._recipe
         self._lend_state(True)
         thread.start(self.state.devices)
         atexit.register(thread.close)  # PyTorch aborts a process that ends under a busy thread.
@@ -330,7 +366,9 @@ class LocalTraining(Scheme, Generic[S]):
         used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
         core.controls.meter.optimized(time.monotonic() - began)
         assert self._sync_thread
-        self._sync_thread.tell_step(inner.gradient_norm(), *inner.adaptive_rate())
+        (rate, is_by_recipe), own, run = inner.adaptive_rate(), self._recipe, self._memory.recipe
+        conforms = bool(is_by_recipe and own and run and not own.difference(run))
+        self._sync_thread.tell_step(inner.gradient_norm(), rate, conforms)
         if not used:
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
@@ -371,6 +409,14 @@ class LocalTraining(Scheme, Generic[S]):
             self._after_load()
         self.seeded.keep()
         self.state.keep_seeded()
+
+    @property
+    @abstractmethod
+    def _memory(self) -> Memory: ...
+
+    @_memory.setter
+    @abstractmethod
+    def _memory(self, memory: Memory) -> None: ...
 
     @abstractmethod
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit: ...

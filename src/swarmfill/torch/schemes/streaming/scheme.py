@@ -32,6 +32,7 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
+from swarmfill.outer.screening import Memory
 from swarmfill.state import restoring
 from swarmfill.torch.member import GaveUp, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
@@ -97,6 +98,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         outer_rate: float | None = None,
         outer_momentum: float | None = None,
         clip_norm: float | None = None,
+        inner_differs: bool = False,
+        inner_revision: int = 0,
         weight_copies: Mapping[str, Meaning] | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
@@ -109,7 +112,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         after_load: Callable[[], object] | None = None,
     ) -> None:
         samplers, settings = sampler_entries(sampler, inner_steps=None)
-        super().__init__(sampler, after_load)
+        super().__init__(sampler, after_load, inner_differs, inner_revision)
         if precision not in _PRECISIONS:
             raise ConfigError(f"precision is torch.bfloat16 or torch.float32, not {precision}")
         given = {"outer_rate": outer_rate, "outer_momentum": outer_momentum}
@@ -213,7 +216,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
-        self._synced.memory = self._synced.memory.refounded()
         self._tell_parts(self._schedule.parts)
         if not self._synced.syncs:
             parts = list(map(self._synced.weights, range(self._schedule.parts)))
@@ -235,6 +237,14 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         require_room(self.update_bytes(), self._synced.room_bytes(founds=how is api.found))
         with self._landing.entering():
             return super()._enter(how, config, **options)
+
+    @property
+    def _memory(self) -> Memory:
+        return self._synced.memory
+
+    @_memory.setter
+    def _memory(self, memory: Memory) -> None:
+        self._synced.memory = memory
 
     def _tell_parts(self, parts: int, sizes: dict[str, int] | None = None) -> None:
         if self.sampler:

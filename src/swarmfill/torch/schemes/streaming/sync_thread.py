@@ -14,7 +14,6 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-import msgspec
 import torch
 
 from swarmfill.data import quarantine
@@ -22,6 +21,7 @@ from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
 from swarmfill.group.events import Contribute
+from swarmfill.outer import notes
 from swarmfill.outer.dealer import MOST_ROUNDS_OWED, Hand
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.outcome import Outcome, Sync
@@ -362,7 +362,7 @@ class StreamingSyncThread(SyncThread):
         return functools.partial(
             self._core.commit,
             *(rows, weight or NO_WEIGHT),
-            note=msgspec.msgpack.encode(header),
+            note=notes.encoded(header, self.recipe, self._synced.memory.recipe),
             next_length=wanted_syncs and wanted_syncs * self._synced.offer_bytes,
             period_s=len(syncs) * sync_s,
         )
