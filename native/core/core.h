@@ -282,6 +282,7 @@ PyObject *forms(PyObject *module, PyObject *args);
 PyObject *are_same(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
 PyObject *delete_if_exit_succeeds(PyObject *module, PyObject *args);
+PyObject *send_if_exit_succeeds(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);
 PyObject *mark(PyObject *module, PyObject *args);

@@ -34,6 +34,7 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"require_addresses", require_addresses, METH_VARARGS},
                                   {"wait_for_memory", wait_for_memory, METH_VARARGS},
                                   {"delete_if_exit_succeeds", delete_if_exit_succeeds, METH_VARARGS},
+                                  {"send_if_exit_succeeds", send_if_exit_succeeds, METH_VARARGS},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};
 

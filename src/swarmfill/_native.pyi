@@ -126,6 +126,9 @@ def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
 def delete_if_exit_succeeds(file: bytes, /) -> None:
     """The file and its folder go if this process exits with 0. Without glibc they stay."""
 
+def send_if_exit_succeeds(socket: int, data: bytes, /) -> None:
+    """Sends it if this process exits with 0. Without glibc, it sends it now."""
+
 def prefault(mapping: ReadableBuffer, /) -> None: ...
 
 @final

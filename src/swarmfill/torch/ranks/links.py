@@ -82,6 +82,11 @@ class Links:
             with self._sending, contextlib.suppress(OSError):
                 link.send_bytes(encoded)
 
+    def send_if_exit_succeeds(self, message: Message) -> None:
+        for each in self._sockets.values():
+            with contextlib.suppress(OSError):
+                _native.send_if_exit_succeeds(each.fileno(), _framed(message))
+
     def receive(self, life: int, call: str = "") -> list[Message]:
         """The next of this life from each link. A long wait for a `call` is logged."""
         return [self._next(rank, life, call) for rank in self._inboxes]
@@ -102,8 +107,7 @@ class Links:
 
     def fail(self, cause: str) -> None:
         """Ends the worker on every rank, for good. From any thread."""
-        last_words = msgspec.msgpack.encode(Message("failed", 0, cause))
-        framed = struct.pack("!i", len(last_words)) + last_words  # As `Connection` does it.
+        framed = _framed(Message("failed", 0, cause))
         with self._lock:  # The worker cannot close before the others have been told why.
             if self.cause:
                 return
@@ -175,6 +179,12 @@ class Links:
             self._inboxes[rank].put(Message("ended", 0, cause))
         else:
             self.fail(cause)
+
+
+def _framed(message: Message) -> bytes:
+    """As `Connection` does it."""
+    encoded = msgspec.msgpack.encode(message)
+    return struct.pack("!i", len(encoded)) + encoded
 
 
 def _end_process(cause: str) -> None:

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import sys
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, ParamSpec, TypeVar
@@ -22,6 +21,7 @@ from swarmfill.state.contents import Superseded
 from swarmfill.state.restoring import CheckpointMismatch
 from swarmfill.torch.memory import view_of
 from swarmfill.torch.ranks.links import Message, connect
+from swarmfill.worker import exits
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -127,7 +127,10 @@ class Node:
         return len(self._tasks) - 1
 
     def _end_at_exit(self) -> None:
-        self.end_life(orderly=not hasattr(sys, "last_value"))
+        life, is_undecided = self._life, exits.is_undecided() and self._owner.is_here
+        self.end_life(orderly=not (is_undecided or exits.uncaught()))
+        if is_undecided:
+            self.links.send_if_exit_succeeds(Message("left", life, True))
 
     def _lead(self, name: str, given: Any, lead: Callable[[list[Any]], T]) -> T:
         with self._in_step():

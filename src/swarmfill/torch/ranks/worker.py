@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -18,7 +19,7 @@ from swarmfill.torch.member import Standby, Worker, require_sampler, require_wei
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.state.keeping import values_kept
 from swarmfill.updates.results import Commit, JoinReport, Statistics
-from swarmfill.worker import api
+from swarmfill.worker import api, handled
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.notice import Notice
 
@@ -66,6 +67,7 @@ class Life:
         self.team, self.closed = team, False
         self.stack = contextlib.ExitStack()
         self.stack.enter_context(team.guard())
+        handled.note_beginning()
         team.node.begin_life()
 
     def call(self, name: str, lead: Callable[[list[Any]], T], given: Any = None) -> T:
@@ -218,10 +220,8 @@ class RankWorker(Worker):
         return self._view.statistics
 
     def close(self) -> None:
-        self._life.close()
-
-    def __exit__(self, *exception: object) -> None:
-        self._life.close(orderly=exception[0] in (None, GeneratorExit))
+        error = handled.own(sys.exception())
+        self._life.close(orderly=error is None or isinstance(error, GeneratorExit))
 
     def _call(
         self, name: str, lead: Callable[[list[Any]], Any], kind: Any, given: Any = None
