@@ -1,6 +1,7 @@
 """Times the copy that a repair keeps of the old state, in memory and on the disk."""
 
 import argparse
+import contextlib
 import statistics
 import time
 
@@ -21,11 +22,10 @@ def timed(work, *arguments):
 def measure(label, state, runs):
     keeping_s, reverting_s = [], []
     for _ in range(runs):
-        (kept := backup.Backup()).keep()
-        keeping_s.append(timed(kept.before_write, state))
-        if not kept.held:
-            raise SystemExit(f"No copy was made {label}.")
-        reverting_s.append(timed(kept.revert, state))
+        began = time.perf_counter()
+        with contextlib.closing(backup.Backup(state)) as kept:
+            keeping_s.append(time.perf_counter() - began)
+            reverting_s.append(timed(kept.put_back, state))
     for what, times in (("keep", keeping_s), ("revert", reverting_s)):
         print(f"{what} {label}: median {statistics.median(times):.2f} s, worst {max(times):.2f} s")
 

@@ -86,12 +86,10 @@ def test_nested_state_lands_on_the_device_with_its_strides():
 def test_a_repairs_backup_goes_back_onto_the_device():
     ours, ahead = make(0), make(1)
     train([ours], range(2)), train([ahead], range(3))
-    before, backup = replicated(ours[2].state), Backup()
-    backup.keep()
-    backup.before_write(ours[2].state)
+    before, backup = replicated(ours[2].state), Backup(ours[2].state)
     send(ahead[2].state, ours[2].state)
     assert replicated(ours[2].state) != before
-    assert backup.revert(ours[2].state) and replicated(ours[2].state) == before
+    assert backup.put_back(ours[2].state) and replicated(ours[2].state) == before
 
 
 @pytest.mark.parametrize("precision", [torch.bfloat16, torch.float32])

@@ -17,7 +17,7 @@ def found(*arguments, usual=swarmfill.found, **options):
         time.sleep(0.05)
     return usual(*arguments, **options)
 
-logging.getLogger("swarmfill.worker.engine").addFilter(note)
+logging.getLogger("swarmfill.worker.driving.fetching").addFilter(note)
 swarmfill.found = found
 """
 

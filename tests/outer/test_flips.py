@@ -227,7 +227,7 @@ def interrupted_in_a_repair(config, row):
     def failing(_):
         raise InterruptedError
 
-    worker.core._engine._pulls.replace_part = failing
+    worker.core._engine._arrays.pulls.replace_part = failing
     with pytest.raises(InterruptedError), worker:
         trainer.run(worker, 2 * PARTS)
         trainer.flip_soon(row)
@@ -255,14 +255,14 @@ def interrupted_with_damage_unseen(config):
     """Its `apply` goes wrong, so it is outvoted. The copy from before its repair is put back."""
     trainer, worker = entered(config, LARGE, 3)
     engine = worker.core._engine
-    pinned = engine._pinned
+    pinned = engine._fetching._pinned
 
     def failing(*arguments):
         trainer.flip(MOMENTUM)
         pinned(*arguments)
         raise InterruptedError
 
-    engine._pinned = failing
+    engine._fetching._pinned = failing
     with pytest.raises(InterruptedError), worker:
         trainer.run(worker, 2 * PARTS)
         trainer.synced._passes = Straying()

@@ -30,7 +30,7 @@ def damaged(config, row, ahead):
     before = []
     if not dist.get_rank():
         core, commit = worker.core, worker.core.commit
-        core._engine._pulls.fetch_part = cut_off
+        core._engine._arrays.pulls.fetch_part = cut_off
 
         def flipping(*arguments, **options):
             if core.step == 2 * PARTS:
@@ -93,16 +93,16 @@ def cut_off_in_its_repair(config):
     SelfCheck.needs_parts = False
     trainer, worker = entered(config, LARGE, 2)
     engine, synced, marked = worker.core._engine, trainer.synced, []
-    pinned = engine._pinned
+    pinned = engine._fetching._pinned
 
     def failing(*arguments):
-        flipped = synced.names.index(*engine._sealing.remains().damaged())
+        flipped = synced.names.index(*engine._arrays.sealing.remains().damaged())
         pinned(*arguments)
         marked.extend([synced.names[flipped], synced.names[flipped - 1]])
         synced.tensors[marked[1]][WEIGHTS, 0] = 7
         raise InterruptedError
 
-    engine._pinned = failing
+    engine._fetching._pinned = failing
     with pytest.raises(InterruptedError), worker:
         trainer.run(worker, 2 * PARTS)
         trainer.flip_soon(MOMENTUM)
@@ -123,7 +123,7 @@ def refused_a_repair(config):
     """It may be killed while it waits, so its file must be there by then."""
     keep_files_here()
     trainer, worker = entered(config, LARGE, 2)
-    pulls, found = worker.core._engine._pulls, []
+    pulls, found = worker.core._engine._arrays.pulls, []
     fetch = pulls.fetch_part
 
     def second_try(*arguments):

@@ -12,7 +12,7 @@ def damaged(config, names, size, part):
     """No repair begins until each of `names` has found its flip, and any other worker has left."""
     trainer, worker = entered(config, LARGE, size)
     core, name = worker.core, config.credentials.name
-    commit, fetch = core.commit, core._engine._pulls.fetch_part
+    commit, fetch = core.commit, core._engine._arrays.pulls.fetch_part
 
     def flipping(*arguments, **options):
         if core.step >= 2 * PARTS:
@@ -26,7 +26,7 @@ def damaged(config, names, size, part):
         hear(*(f"{each} repairs" for each in names), *["left"] * (size > len(names)))
         return fetch(*arguments)
 
-    core.commit, core._engine._pulls.fetch_part = flipping, late
+    core.commit, core._engine._arrays.pulls.fetch_part = flipping, late
     with worker:
         trainer.until(worker, lambda _: trainer.reloads)
         trainer.until(worker, lambda commit: name in commit.contributors)

@@ -93,13 +93,11 @@ def test_a_load_follows_whatever_apply_has_shared_or_parted(load, first):
         for state in (theirs, ours):
             for _ in range(draw.randrange(6)):
                 change(state, draw)
-        before, backup = shape_of(ours), Backup()
-        backup.keep()
-        backup.before_write(target)
+        before, backup = shape_of(ours), Backup(target)
         load(source, target)
         assert shape_of(ours) == shape_of(theirs), seed
         assert root(target) == root(source), seed
-        assert backup.revert(target) and shape_of(ours) == before, seed
+        assert backup.put_back(target) and shape_of(ours) == before, seed
 
 
 def keep_a_copy(state):

@@ -355,9 +355,9 @@ def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
 
     def refused(*_):
         job.replica.state.load(job.replica.state.capture().describe())
-        engine._pull = refused_at_once
+        engine._fetching._pull = refused_at_once
         while is_silent:  # As a puller does while it waits for its donors.
-            engine._heed_notice()
+            engine.runner.heed_notice()
             time.sleep(0.02)
         refused_at_once()
 
@@ -373,7 +373,7 @@ def in_a_failed_repair(config, scheme, folder, early, is_silent=False):
         if not reaches_its_fault(job, worker, name, folder):
             return None
         engine = worker.core._engine
-        engine._pull, receive = refused, engine.sidecar.receive
+        engine._fetching._pull, receive = refused, engine.sidecar.receive
         behind = [[events.Behind("it was paused", engine.life.run, ())]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
         threading.Thread(target=give_notice, daemon=True).start()

@@ -101,9 +101,8 @@ def test_a_load_that_puts_bytes_in_the_wrong_tensors_is_found_out(load):
 def test_a_state_in_parts_needs_no_finish(load):
     load(InParts(w=1, m=2), ours := InParts(w=0, m=0))
     assert (ours.firsts(), ours.settled) == ({"w": 1, "m": 2}, {0, 1})
-    (backup := Backup()).keep()
-    backup.before_write(ours)
-    assert backup.revert(ours)
+    backup = Backup(ours)
+    assert backup.put_back(ours)
 
 
 def test_a_state_in_parts_rolls_in_with_no_finish(rig, serve):

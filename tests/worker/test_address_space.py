@@ -27,7 +27,7 @@ with swarmfill.standby(trainer.state, trainer.apply, config) as standby:
         yield effects.Revert()
 
     # A new standby maps its pool in the background, which takes about 118 MiB of addresses.
-    layouts = standby._engine._state_reader._layouts
+    layouts = standby._engine._arrays.reader._layouts
     while not (layouts.latest and layouts.latest.pool.pages._ready_bytes):
         time.sleep(0.01)
     used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE

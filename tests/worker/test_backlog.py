@@ -8,7 +8,7 @@ import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import engine
+from swarmfill.worker.driving import fetching
 from tests.cli.site import eventually
 
 
@@ -18,7 +18,7 @@ def test_large_updates_and_tiny_ones_fill_it_too(tmp_path, monkeypatch, length, 
         config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
         return how({"w": np.zeros(4, np.float32)}, id, config)
 
-    monkeypatch.setattr(engine, "MIN_BACKLOG_BYTES", cap_bytes)
+    monkeypatch.setattr(fetching, "MIN_BACKLOG_BYTES", cap_bytes)
     keys, gradient = throwaway_run(tmp_path, "ab"), np.ones(length, np.float32)
     with contextlib.ExitStack() as stack:
         worker = stack.enter_context(enter(swarmfill.found, "a"))

@@ -37,12 +37,6 @@ def chunks_in_memory(monkeypatch, tmp_path):
     return allow
 
 
-def kept(state):
-    (made := Backup()).keep()
-    made.before_write(state)
-    return made
-
-
 def nameless_files(folder):
     found = []
     for each in Path("/proc/self/fd").iterdir():
@@ -59,15 +53,15 @@ def test_every_byte_and_value_comes_back(chunks_in_memory, tmp_path, chunks, see
     sizes = [4000, *(draw.choice([0, 1, 300, 999, 1000, 1001]) for _ in range(9))]
     state["more"] = [np.frombuffer(draw.randbytes(size), np.uint8).copy() for size in sizes]
     (tree := Tree(state, seeded)).prepare()
-    before, made = contents(state, seeded), kept(tree)
+    before, made = contents(state, seeded), Backup(tree)
     assert len(nameless_files(tmp_path)) == (chunks < 100)
     assert not list(tmp_path.iterdir())
     for array in (*state["more"], *state["layers"], seeded["running"]):
         array[...] = 0
     state["schedule"], state["grown"] = "other", np.ones(3)
-    made.before_write(tree)  # A second pull must not replace the copy with the torn state.
-    assert made.revert(tree)
+    assert made.put_back(tree)
     assert contents(state, seeded) == before
+    made.close()
     assert not nameless_files(tmp_path)
 
 
@@ -82,23 +76,16 @@ def test_a_pytorch_state_comes_back_and_trains_alike(chunks_in_memory, chunks, s
     ours, twin, ahead = members = [adamw(0) for _ in range(3)]
     train(members, range(steps))
     train([ahead], range(steps, 5))
-    made = kept(state := ours[-1].state)
+    made = Backup(state := ours[-1].state)
     capture = ahead[-1].state.capture()
     load = state.load(capture.describe())
     for target, source in zip(load.buffers(), capture.buffers(), strict=True):
         target[:] = source
     load.finish(capture.describe())
-    assert made.revert(state)
+    assert made.put_back(state)
     assert root_of(state.capture()) == root_of(twin[-1].state.capture())
     train([ours], range(steps, 4)), train([twin], range(steps, 4))
     assert root_of(state.capture()) == root_of(twin[-1].state.capture())
-
-
-def test_a_pull_that_wrote_nothing_costs_nothing():
-    (made := Backup()).before_write(None)  # A first join has nothing to keep.
-    assert not made.revert(None)
-    made.keep()
-    assert made.revert(None)
 
 
 @pytest.mark.parametrize("lack", ["It is in memory", "No space left"])
@@ -108,38 +95,35 @@ def test_where_it_fits_nowhere_nothing_is_overwritten(chunks_in_memory, monkeypa
         monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
     else:
         monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 60)
-    (made := Backup()).keep()
     with pytest.raises(swarmfill.JoinRefused, match=f"{lack}.*Nothing was loaded"):
-        made.before_write(tree := Tree([np.ones(1000)]))
-    assert not made.held and made.revert(tree)
+        Backup(Tree([np.ones(1000)]))
 
 
 def test_with_no_disk_any_memory_that_holds_it_will_do(monkeypatch):
     monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
     monkeypatch.setattr(headroom, "free_memory_bytes", lambda: 10 << 20)
-    made = kept(tree := Tree(state := [np.ones(1 << 20)]))
+    made = Backup(tree := Tree(state := [np.ones(1 << 20)]))
     state[0][:] = 0
-    assert made.revert(tree) and state[0].all()
+    assert made.put_back(tree) and state[0].all()
 
 
 def test_a_copy_that_could_not_be_put_back_stays_for_another_try(monkeypatch):
     def no_memory(_):
         raise MemoryError
 
-    made = kept(tree := Tree(state := [np.ones(1000)]))
+    made = Backup(tree := Tree(state := [np.ones(1000)]))
     state[0][:] = 0
     with monkeypatch.context() as patch:
         patch.setattr(tree, "load", no_memory)
-        assert not made.revert(tree)
-    made.before_write(tree)
-    assert made.revert(tree) and state[0].all()
+        assert not made.put_back(tree)
+    assert made.put_back(tree) and state[0].all()
 
 
 def test_a_copy_that_the_disk_has_damaged_is_not_taken_for_the_state(chunks_in_memory, tmp_path):
     chunks_in_memory(0)
-    made = kept(tree := Tree([np.ones(1000)]))
+    made = Backup(tree := Tree([np.ones(1000)]))
     os.pwrite(int(nameless_files(tmp_path)[0].name), b"!", 77)
-    assert not made.revert(tree)
+    assert not made.put_back(tree)
 
 
 @pytest.mark.parametrize("ending", ["revert", "error"])
@@ -168,6 +152,23 @@ def test_the_engine_undoes_a_pull(group, parted, ending):  # noqa: F811
         else:
             assert engine.run(repair())
         assert contents(trainer.state) == before
+
+
+def test_updates_between_a_keep_and_its_pull_are_undone_too(group):  # noqa: F811
+    """A repair that finds its run recovered replays before it has pulled, and may pull later."""
+    group.budget_bytes = None
+    group.start("a")
+    with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby, parts=None) as standby:
+        life, before = standby._engine.life, contents(trainer.state)
+        group.pass_steps(3)
+
+        def repair(step=life.step):
+            yield effects.Keep()
+            yield from life._following.reach(step + 1)
+            yield effects.Pull(life.run, (), 0)
+            return (yield effects.Revert())
+
+        assert standby._engine.run(repair()) and contents(trainer.state) == before
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,8 @@ from swarmfill.checkpoint.draft import Draft
 from swarmfill.group import events
 from swarmfill.net import files
 from swarmfill.net.authority import throwaway_run
+from swarmfill.worker.checking.hasher import Hasher
+from swarmfill.worker.keeping import driver
 from swarmfill.worker.saving import backup, rescue
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -299,7 +301,7 @@ def test_a_program_keeps_its_own_wakeup_descriptor(machine):
 
 
 def test_a_last_save_gives_up_in_the_end_and_its_rescue_file_stays(machine, monkeypatch):
-    monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0, raising=False)
+    monkeypatch.setattr(driver, "LAST_SAVE_S", 0.0)
     with machine.worker() as worker, pytest.raises(swarmfill.SwarmfillError, match="Cannot write"):
         signal.raise_signal(signal.SIGTERM)
         worker.save(machine.folder / "unmounted/checkpoint")
@@ -314,7 +316,7 @@ def test_a_last_save_that_fails_during_another_threads_apply_writes_its_rescue_f
         time.sleep(0.5)
         state["weights"] += 1
 
-    monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0)
+    monkeypatch.setattr(driver, "LAST_SAVE_S", 0.0)
     state, began = new_state(), threading.Event()
     config = swarmfill.Config(credentials=machine.keys["a"], listen=machine.address)
     with swarmfill.found(state, slowly, config) as worker, ThreadPoolExecutor() as pool:
@@ -337,7 +339,7 @@ def test_a_last_save_with_no_rescue_file_may_delete_once_after_a_deletion_in_vai
 
     (file := machine.folder / "disk/file").parent.mkdir()
     if not frees_room:
-        monkeypatch.setattr(rescue, "LAST_SAVE_S", 0.0)
+        monkeypatch.setattr(driver, "LAST_SAVE_S", 0.0)
     with machine.worker() as worker:
         for _ in range(6):
             worker.save(file)
@@ -379,12 +381,45 @@ def test_an_exit_in_the_middle_of_a_step_leaves_a_rescue_file(machine, end):
     assert step_in(mend([left], machine.folder / "mended", keep_damage=True)) == 2
 
 
+def test_an_error_between_a_step_and_its_check_leaves_a_marked_file(machine, monkeypatch):
+    def fail(*_):
+        raise SystemExit(1)  # As a signal's handler may, while a large state is hashed.
+
+    with pytest.raises(SystemExit), machine.worker() as worker:
+        monkeypatch.setattr(Hasher, "seal", fail)
+        worker.commit([1.0])
+    (left,) = rescue_files(machine.folder)
+    assert step_in(mend([left], machine.folder / "mended", keep_damage=True)) == 4
+
+
+def test_an_exit_does_not_wait_for_another_threads_apply_if_a_member_stays(machine):
+    program = (
+        "import sys, threading, numpy, swarmfill.worker.engine\n"
+        "swarmfill.worker.engine._EXIT_WAIT_S = 1e6\n"
+        "_, keys, *others = sys.argv\n"
+        "config = swarmfill.Config(credentials=keys, listen='127.0.0.1:0', neighbors=others)\n"
+        "w, began = numpy.zeros(4, 'f'), threading.Event()\n"
+        "def apply(update):\n"
+        "    if update.step == 3: began.set(), threading.Event().wait()\n"
+        "    w[:] += 1\n"
+        "worker = swarmfill.join({'weights': w}, apply, config)\n"
+        "train = lambda: [worker.commit([1.0]) for _ in range(9)]\n"
+        "threading.Thread(target=train, daemon=True).start(), began.wait(), sys.exit(0)"
+    )
+    line = [sys.executable, "-c", program, machine.keys["b"], machine.address]
+    with subprocess.Popen(line) as child, contextlib.ExitStack() as stack:
+        stack.callback(child.kill)
+        stack.enter_context(machine.worker(size=2))
+        assert child.wait(100) == 0
+    assert machine.rescued() == []
+
+
 def test_a_rescue_files_name_and_that_of_its_folder_are_synced(machine, monkeypatch):
     with machine.worker() as worker:
         engine, synced = worker._engine, []
         monkeypatch.setattr(files, "sync", synced.append)
         capture = engine.read(lambda capture: capture)
-        path = rescue.write_damaged(engine._saver, 3, capture, lambda: {"weights": 3})
+        path = rescue.write_damaged(engine._saver, 3, capture, lambda: {"weights": 3}, "")
     assert synced[-2:] == [path.parent, machine.folder]
 
 
@@ -398,7 +433,7 @@ def test_a_repair_waits_for_a_certificate_that_has_expired(machine, monkeypatch)
         later_s = engine.credentials.identity.expires_at_s + 1
         with monkeypatch.context() as patch:
             patch.setattr(engine.sidecar, "receive", lambda s: (behind or [receive(s)]).pop())
-            patch.setattr(engine, "_pull", refuse)
+            patch.setattr(engine._fetching, "_pull", refuse)
             patch.setattr(time, "time", lambda: later_s)
             worker.poll()
         assert not behind and step_in(worker.save(machine.folder / "checkpoint")) == 3

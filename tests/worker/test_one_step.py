@@ -16,7 +16,7 @@ BUDGET_BYTES = 9 << 20
 
 
 def held_bytes(worker):
-    layout = worker._engine._state_reader._layouts.latest
+    layout = worker._engine._arrays.reader._layouts.latest
     return resident_bytes(layout and layout.pool.pages._memory)
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 import swarmfill
-from swarmfill.worker.engine import Engine
+from swarmfill.worker.driving.fetching import Fetching
 from tests.worker.flipping import run as run
 from tests.worker.rescue_files import rescue_files
 
@@ -19,7 +19,7 @@ def test_it_is_in_a_rescue_file_until_a_donor_answers(run, tmp_path, monkeypatch
     run.start("b", swarmfill.join)
     run.wait(lambda: len(run.commits["b"]) > 10)
     with monkeypatch.context() as patch:
-        patch.setattr(Engine, "_pull", refuse)
+        patch.setattr(Fetching, "_pull", refuse)
         run.flips.add("b")
         run.wait(lambda: rescue_files(tmp_path))
     run.wait(lambda: any(each.reloaded for each in run.commits["b"]))

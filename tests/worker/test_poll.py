@@ -18,9 +18,10 @@ def refused(group, monkeypatch):  # noqa: F811
     def refuse(_):
         tries.append(None)
         assert len(tries) < 20
-        engine._withdraw()
-        engine._backup.before_write(engine._state)
-        engine._torn, trainer.state["weights"][:100] = True, np.nan
+        engine._arrays.withdraw()
+        engine.keeping.run(engine.keeper.writes())
+        engine._arrays.unload()
+        trainer.state["weights"][:100] = np.nan
         raise swarmfill.JoinRefused("nobody answers", True)
 
     group.start("ab")
@@ -32,7 +33,7 @@ def refused(group, monkeypatch):  # noqa: F811
         news = [[events.Behind("it is too far behind", engine.life.run, ())]]
         with monkeypatch.context() as patch:
             patch.setattr(engine.sidecar, "receive", lambda _: news.pop() if news else [])
-            patch.setattr(engine, "_pull", refuse)
+            patch.setattr(engine._fetching, "_pull", refuse)
             yield worker, trainer, tries, patch.undo
     group.assert_agrees(trainer)
 

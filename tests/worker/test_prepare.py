@@ -84,7 +84,7 @@ def test_an_unprepared_join_dials_before_the_rest_of_its_start(config, dials, mo
         until(lambda: dials)
         return Hasher()
 
-    monkeypatch.setattr("swarmfill.worker.engine.Hasher", after_the_dial)
+    monkeypatch.setattr("swarmfill.worker.keeping.arrays.Hasher", after_the_dial)
     trainer = Trainer(9)
     with swarmfill.join(trainer.state, trainer.apply, config):
         assert len(dials) == 1

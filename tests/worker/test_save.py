@@ -110,7 +110,7 @@ def test_a_notice_ends_a_repair_once(group, tmp_path, noticed, parted, moment): 
     with group.enter("x", trainer, parts=trainer.parts if parted else None) as worker:
         commit_until_used(worker)
         engine, before = worker._engine, (worker.step, trainer.digest())
-        receive, usual = engine.sidecar.receive, getattr(engine, moment)
+        receive, usual = engine.sidecar.receive, getattr(engine._fetching, moment)
         behind = [[events.Behind("it was paused", engine.life.run, ())]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
 
@@ -120,11 +120,11 @@ def test_a_notice_ends_a_repair_once(group, tmp_path, noticed, parted, moment): 
             signal.raise_signal(signal.SIGTERM)
             return usual(*arguments)
 
-        setattr(engine, moment, with_a_notice)
+        setattr(engine._fetching, moment, with_a_notice)
         assert worker.commit(np.ones(4)).used is None
         assert noticed.is_set() and (worker.step, trainer.digest()) == before
         assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
-        engine.notice.is_overdue = lambda _: engine._repairing
+        engine.notice.is_overdue = lambda _: engine.keeper.is_repairing
         commit_until_used(worker)  # A program that goes on is repaired all the same.
         group.pass_steps(2)
         assert trainer.digest() == group.trainers["a"].digests[worker.step]
@@ -140,8 +140,8 @@ def test_a_notice_does_not_bring_back_a_state_from_before_a_recovery(group, noti
         receive = engine.sidecar.receive
         behind = [[events.Behind("it was rejected", engine.life.run, ())]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
-        engine.notice.is_overdue = lambda _: engine._repairing
-        engine.on_revert = lambda: pytest.fail("The repair was given up.")
+        engine.notice.is_overdue = lambda _: engine.keeper.is_repairing
+        engine.runner.on_revert = lambda: pytest.fail("The repair was given up.")
         commit_until_used(worker)
         assert not behind and worker.step > step
 
@@ -162,7 +162,7 @@ def test_a_refused_repair_is_saved_beside_as_the_former_run(group, tmp_path, not
         run, step, entered_at_s = engine.life.run, worker.step, engine._saver.entered_at_s
         behind = [[events.Behind("it was rejected", b"n" * 16, ())]]
         engine.sidecar.receive = lambda _: behind.pop() if behind else []
-        engine._pull = refuse
+        engine._fetching._pull = refuse
         worker.commit(np.ones(4))
         assert_holds(path := worker.save(file), step, trainer)
         assert path != file and (file.read_bytes() if file.exists() else None) == before
@@ -186,7 +186,7 @@ def test_a_save_while_a_repair_dials_is_of_the_former_run(group, tmp_path, notic
         run, step = engine.life.run, worker.step
         behind = [[events.Behind("it was rejected", b"n" * 16, ())]]
         engine.sidecar.receive = lambda _: behind.pop() if behind else []
-        engine._pull = dial
+        engine._fetching._pull = dial
         worker.commit(np.ones(4))
         assert not (tmp_path / "own").exists()
         assert_holds(saved[0], step, trainer)
@@ -226,7 +226,7 @@ def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypa
     group.start("ab")
     with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:
         engine, first = spare._engine, spare._engine.life.step
-        apply = engine._apply
+        apply = engine._arrays._apply
 
         def slowly(update):
             assert update.step < first + 4, "It went on through its backlog."
@@ -234,11 +234,11 @@ def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypa
             apply(update)
 
         group.pass_steps(6)
-        engine._apply = slowly
+        engine._arrays._apply = slowly
         signal.raise_signal(signal.SIGTERM)
         worker = spare.wait()
         assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
-        engine._apply = apply
+        engine._arrays._apply = apply
         monkeypatch.setattr(notice, "WAIT_S", 60.0)
         group.assert_trains_alike(worker, trainer)
 
@@ -275,14 +275,18 @@ def test_a_notice_ends_the_replay_of_a_repair(group, tmp_path, noticed):  # noqa
     with group.enter("x", trainer := Trainer(seed=9), parts=None) as worker:
         commit_until_used(worker)
         engine, before, replayed = worker._engine, (worker.step, trainer.digest()), []
-        receive, pull, apply = engine.sidecar.receive, engine._pull, engine._apply
+        receive, pull, apply = engine.sidecar.receive, engine._fetching._pull, engine._arrays._apply
         behind = [[events.Behind("it was paused", engine.life.run, ())]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
-        engine._pull, engine._apply = slow_pull, counted
+        engine._fetching._pull, engine._arrays._apply = slow_pull, counted
         assert worker.commit(np.ones(4)).used is None
         assert len(replayed) == 1 and (worker.step, trainer.digest()) == before
         assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
-        engine._pull, engine._apply, engine.notice.is_overdue = pull, apply, lambda _: False
+        engine._fetching._pull, engine._arrays._apply, engine.notice.is_overdue = (
+            pull,
+            apply,
+            lambda _: False,
+        )
         commit_until_used(worker)
         group.pass_steps(2)
         assert trainer.digest() == group.trainers["a"].digests[worker.step]
@@ -318,7 +322,7 @@ def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noq
 
 def test_a_worker_that_has_saved_on_its_notice_stays_again(group, tmp_path, noticed):  # noqa: F811
     with group.enter("x", Trainer(seed=9)) as worker:
-        state_reader, answers = worker._engine._state_reader, []
+        state_reader, answers = worker._engine._arrays.reader, []
         changing = state_reader.changing
 
         def asked(gives_up, touched):

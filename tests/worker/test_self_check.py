@@ -79,14 +79,14 @@ def test_a_pair_whose_applies_differ_stops_and_both_copies_are_kept(run, folder)
     run.start("b", swarmfill.join)
     run.wait(lambda: len(run.commits["b"]) > 10)
     engine, once = run.peers["b"]._engine, threading.Event()
-    apply = engine._apply
+    apply = engine._arrays._apply
 
     def faulty(update):
         apply(update)
         run.states["b"]["w"][7] += not once.is_set()
         once.set()
 
-    engine._apply = faulty
+    engine._arrays._apply = faulty
     for job in run.jobs:
         with pytest.raises(swarmfill.NotReproducible, match="none has a majority"):
             job.result()

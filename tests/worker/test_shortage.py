@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import resource
 import select
 import shutil
@@ -180,11 +181,12 @@ def test_a_save_waits_for_descriptors(founder, tmp_path, spare):
     assert {*held} == {0, 1, 2, 3} and len(held) <= 5
 
 
-def test_a_rescue_file_waits_for_descriptors(founder, tmp_path, monkeypatch):
+def test_a_rescue_file_waits_for_descriptors(founder, tmp_path, monkeypatch, caplog):
     monkeypatch.setenv("TMPDIR", str(tmp_path / "out"))
     with descriptors_for_a_while(0):
-        path = founder._engine.write_rescue_file("The worker is alone")
-    assert path and swarmfill.restore({"w": np.ones(8)}, path) == 0
+        assert founder.controls.write_rescue_file("The worker is alone")
+    path = Path(re.findall(r"its state is saved in (\S+)\. ", caplog.text)[0])
+    assert swarmfill.restore({"w": np.ones(8)}, path) == 0
     shutil.rmtree(path.parent)
 
 

@@ -69,7 +69,7 @@ def test_a_joiner_takes_on_the_versions(group):
     group.start("ab")
     group.pass_steps(30)
     with group.enter("x", trainer := Turns(seed=9)) as worker:
-        own = worker._engine._versioning
+        own = worker._engine._arrays._versioning
         names = [part_group.parts for part_group in own.division.part_groups]
         version = own.versions.steps[names.index(("l3",))]
         assert version == max(range(4, worker.step + 1, len(trainer.parts)))

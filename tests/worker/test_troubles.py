@@ -67,8 +67,16 @@ def test_a_join_does_without_a_neighbor_whose_trainer_hangs(group, shards, reque
         request.getfixturevalue("wide_margin")
     group.budget_bytes = 30 << 20
     group.start("abc")
-    hung, woken, apply = threading.Event(), threading.Event(), group.workers["c"]._engine._apply
-    group.workers["c"]._engine._apply = lambda update: (hung.set(), woken.wait(), apply(update))
+    hung, woken, apply = (
+        threading.Event(),
+        threading.Event(),
+        group.workers["c"]._engine._arrays._apply,
+    )
+    group.workers["c"]._engine._arrays._apply = lambda update: (
+        hung.set(),
+        woken.wait(),
+        apply(update),
+    )
     group.settings["x"] = {"shards": shards}
     try:
         assert hung.wait(60)

@@ -129,7 +129,7 @@ class Holder:
             self.wait(_REPAIR_LOOK_S)
 
     def close(self) -> None:
-        self._engine.note_ending()
+        self._engine.parting.note_ending()
         self._engine.sidecar.interrupt()
         self._thread.join()
 

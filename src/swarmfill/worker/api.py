@@ -33,7 +33,8 @@ from swarmfill.transfer import Progress
 from swarmfill.updates import gradients
 from swarmfill.updates.results import IDLE_MARK, Commit, JoinReport, Statistics, Update
 from swarmfill.worker.controls import Controls
-from swarmfill.worker.engine import Engine, Paused
+from swarmfill.worker.driving.runner import Paused
+from swarmfill.worker.engine import Engine
 from swarmfill.worker.joining.preparation import Preparation, own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 
@@ -96,11 +97,12 @@ class _Peer:
         `batch_seed` is the seed of the batch that raised an exception, or None if no batch was in
         progress. `close` alone cannot know which, and so reports nothing.
         """
-        self._engine.bid_farewell(batch_seed)
+        if not self._engine.closed:
+            self._engine.parting.bid_farewell(batch_seed)
 
     def interrupt(self) -> None:
         """Leaves the group, and makes a waiting call raise `WorkerClosed`. Safe from any thread."""
-        self._engine.interrupt()
+        self._engine.parting.interrupt()
 
     def __enter__(self) -> Self:
         return self
@@ -117,7 +119,7 @@ class Worker(_Peer):
 
     def __init__(self, engine: Engine, state: Any) -> None:
         super().__init__(engine, state)
-        engine.rescue.samplers = functools.cache(functools.partial(_samplers_in, state))
+        engine.keeping.samplers = functools.cache(functools.partial(_samplers_in, state))
 
     @property
     def ranked(self) -> bool:
@@ -162,7 +164,7 @@ class Worker(_Peer):
         """
         life, pulls = self._engine.life, self._engine.life.pulls
         self.controls.require_no_block()
-        if self._engine.paused:
+        if self._engine.runner.paused:
             return self._resume()
         if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
             gradient, note = None, b""  # Its batch may be another worker's by now.
@@ -216,7 +218,7 @@ class Worker(_Peer):
     def _poll(self) -> Commit | None:
         before, pulls = (self.step, self.rank, self.size), self._engine.life.pulls
         with contextlib.suppress(Paused):
-            if not self._engine.paused:
+            if not self._engine.runner.paused:
                 return self._engine.poll()
             self._engine.resume(wait=False)
         reloaded = self._engine.life.pulls > pulls
@@ -249,8 +251,8 @@ class Worker(_Peer):
     def _review_rescue(self) -> None:
         if not self.controls.is_adapted:
             self._engine.notice.note_training()
-            self._engine.rescue.note_training()
-            self._engine.rescue.review()
+            self._engine.keeper.trains_on()
+            self._engine.keeping.review()
 
 
 class Standby(_Peer):
@@ -283,7 +285,7 @@ class Standby(_Peer):
             self.promote()
         else:
             self._engine.finish_join()
-            self._engine.rescue.review()
+            self._engine.keeping.review()
         finally:
             self._signal.release()
         self._after.run()

@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -23,6 +22,8 @@ from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.meter import TrainingMeter
 
+_NOTICED = "A notice of preemption has come while this worker waits for its data"
+
 
 class Controls:
     def __init__(self, engine: Engine) -> None:
@@ -33,7 +34,7 @@ class Controls:
 
     def adapt(self, samplers: Callable[[], Iterable[Sampler]]) -> None:
         """Leaves those two to the caller. `samplers` are those that assign its batches."""
-        self.is_adapted, self._engine.rescue.samplers = True, samplers
+        self.is_adapted, self._engine.keeping.samplers = True, samplers
 
     # The run.
 
@@ -116,7 +117,7 @@ class Controls:
         notice.listen()
         notice.survived = notice.answered
         notice.note_training()
-        self._engine.rescue.note_training()
+        self._engine.keeper.trains_on()
 
     def is_overdue(self, waiting_since: float) -> bool:
         notice = self._engine.notice
@@ -131,7 +132,7 @@ class Controls:
 
     def waiting_for_data(self) -> AbstractContextManager[object]:
         """Spans a read that no notice can end, in which the program therefore cannot save."""
-        return self._engine.rescue.waiting()
+        return self._engine.keeping.watch.waiting(_NOTICED)
 
     # The worker's own copy.
 
@@ -144,7 +145,7 @@ class Controls:
         """A declared block. Unless it `seals`, the caller puts the same values back."""
         engine, life = self._engine, self._engine.life
         self.require_no_block()
-        seals &= not engine.paused  # The waiting commit goes on from the state that it left.
+        seals &= not engine.runner.paused  # The waiting commit goes on from the state that it left.
         if seals:
             engine.run(life.begin_edit())
         paused = contextlib.ExitStack()
@@ -172,21 +173,21 @@ class Controls:
 
     def on_revert(self, callback: Callable[[], None]) -> None:
         """It is called when the state is whole again after a repair that has failed."""
-        self._engine.on_revert = callback
+        self._engine.runner.on_revert = callback
 
     @property
     def is_rescue_due(self) -> bool:
         """Whether `review_rescue` has a file to write or to delete."""
-        return self._engine.rescue.is_due
+        return self._engine.keeping.is_due
 
     def review_rescue(self) -> None:
         """Call it before the program gets its next batch, which may be the one that kills it."""
-        self._engine.rescue.review()
+        self._engine.keeping.review()
 
-    def write_rescue_file(self, reason: str) -> Path | None:
-        """Saves the state where it stays, and logs `reason` with the path. It never raises."""
-        return self._engine.write_rescue_file(reason)
+    def write_rescue_file(self, reason: str) -> bool:
+        """Saves the state where it stays, and logs `reason` with the path. False with no room."""
+        return self._engine.keeping.run(self._engine.keeper.is_given_up(reason))
 
     def note_ending(self) -> None:
         """Call it on the trainer's thread before closing, since only that sees its exception."""
-        self._engine.note_ending()
+        self._engine.parting.note_ending()

@@ -52,7 +52,8 @@ def test_the_judge_does_not_take_falling_behind_after_a_repair_for_being_outvote
     assert worker.life.pulls == 3 and not outvoted
 
 
-def test_a_state_that_is_put_back_keeps_its_seals():
+@pytest.mark.parametrize("has_loaded", [False, True])
+def test_a_state_that_is_put_back_keeps_its_seals(has_loaded):
     """New ones would vouch for a bit that flipped before the failed pull."""
     world = group("aaa", log_steps=1, part_bytes=(1 << 18,) * 4, claim="exact")
     last = world.workers["w2"]
@@ -60,6 +61,8 @@ def test_a_state_that_is_put_back_keeps_its_seals():
     world.pause("w2", 6.0, trainer_only=True)
     run_briskly_until(world, lambda: last.sidecar.node.view is None)
     last.flip_bit(1)
+    if has_loaded:  # Only then has the state been copied, and its seals cleared.
+        run_briskly_until(world, lambda: last.keeping.keeper.is_mixed)
     for name in ("w0", "w1"):
         world.kill(name)
     said = listen(world)

@@ -13,7 +13,7 @@ from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.target import StateTarget
-from swarmfill.worker.engine import Engine
+from swarmfill.worker.driving.fetching import Fetching
 from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
 from tests.torch.support import bits
 
@@ -135,7 +135,7 @@ def test_join_finishes_the_repair_of_a_flip_that_a_replayed_sync_has_found(
         Wide(seed, dtype, overlap=0, sampler=swarmfill.Sampler(999, 1) if dealt else None)
         for seed in range(2)
     )
-    passed, fetch_part = Rolling._passed, Engine._fetch_part
+    passed, fetch_part = Rolling._passed, Fetching._fetch_part
 
     def flip_and_train(rolling, *arguments):
         joiner.synced.weights(3).view(torch.int16)[70_000] ^= 0x2000
@@ -143,13 +143,13 @@ def test_join_finishes_the_repair_of_a_flip_that_a_replayed_sync_has_found(
             founder.step(founding)
         return passed(rolling, *arguments)
 
-    def refuse_a_joiner(engine, fetch):
-        if engine.life.is_joining:
+    def refuse_a_joiner(fetching, fetch):
+        if fetching._life.is_joining:
             raise swarmfill.JoinRefused("the donor is busy")
-        return fetch_part(engine, fetch)
+        return fetch_part(fetching, fetch)
 
     monkeypatch.setattr(Rolling, "_passed", flip_and_train)
-    monkeypatch.setattr(Engine, "_fetch_part", refuse_a_joiner)
+    monkeypatch.setattr(Fetching, "_fetch_part", refuse_a_joiner)
     with founder.replica.found(configs[0]) as founding, joiner.replica.join(configs[1]):
         assert joiner.synced.syncs == PARTS
         # Only the tensors are at rest. The group's next step may be dealing the joiner's batches.

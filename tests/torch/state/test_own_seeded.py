@@ -41,8 +41,8 @@ def test_what_a_load_writes_is_not_the_programs_choice(configs):
 
     with training().found(configs[0]), training().standby(configs[1]) as standby:
         engine = standby.core._engine
-        with engine._reseeder.waiting(engine._state):
-            assert not engine._reseeder.is_chosen
+        with engine._arrays.reseeder.waiting(engine._arrays.state):
+            assert not engine._arrays.reseeder.is_chosen
 
 
 def test_a_repair_takes_the_buffers_that_after_step_has_written(tmp_path):

@@ -150,7 +150,7 @@ class World:
             raise Violation(f"{worker.name} failed in a healthy run: {error}")
         if isinstance(error, NotReproducible):
             self.checker.stopped(worker, error)
-        worker.terminate()
+        worker.terminate(error)
         self.timeline.later(_RESTART_S, self._restart, worker)
 
     def closed(self, worker: Worker, error: SwarmfillError) -> None:
@@ -158,7 +158,7 @@ class World:
         if self.checker.runs[worker.life.run or b""].view.members:
             raise Violation(f"{worker.name} gave up on a live run: {error}")
         self.trace(worker.name, f"ends: {error}")
-        worker.terminate()
+        worker.terminate(error)
 
     def run_until(self, done: Callable[[], bool], complaint: str, look_s: float = _LOOK_S) -> None:
         give_up_at = self.timeline.now + _SETTLE_S + 20 * self.job.step_s

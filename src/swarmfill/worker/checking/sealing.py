@@ -48,9 +48,10 @@ class Sealing:
         self.put_back: Callable[[], None] = self.seals.clear
         """Restores the old seals, once the backup from before a load has been put back."""
 
-    def before_load(self, copied: bool) -> None:
-        if copied:
-            self.put_back = self.seals.set_aside()
+    def set_aside(self) -> None:
+        self.put_back = self.seals.set_aside()
+
+    def before_load(self) -> None:
         self._overwritten = self.remains()
         self.seals.clear()
 

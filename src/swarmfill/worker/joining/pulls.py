@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 class Pulls:
     def __init__(self, unparted: str, account: JoinAccount, versioning: Versioning) -> None:
         self._versioning = versioning
-        self._account, self._setbacks = account, Setbacks(unparted)
+        self.account, self._setbacks = account, Setbacks(unparted)
         self.parts = 1
         """How many parts the last pull had. 1 if it took the state whole."""
         self.hashes: dict[int, bytes] = {}
@@ -49,7 +49,7 @@ class Pulls:
     ) -> effects.Loaded:
         def progressed(progress: Progress) -> None:
             if progress.verified_bytes == progress.total_bytes:
-                self._account.mark("pull")
+                self.account.mark("pull")
             on_progress(progress)
 
         parts, self.parts, intact = parts_of(state) if may_roll else None, 1, pull.intact
@@ -73,7 +73,7 @@ class Pulls:
             else:
                 self.parts = len(parts.names)
                 return effects.Loaded(run, step, None)
-        self._account.pulled = pulled = puller.pull(
+        self.account.pulled = pulled = puller.pull(
             state,
             reuse=reuse,
             min_step=pull.min_step,
@@ -95,7 +95,7 @@ class Pulls:
             if isinstance(effect, effects.Fetch):
                 drive.run(drive.join.fetch())
             elif passed := drive.run(drive.join.check(effect.table)):
-                self._account.pulled, self.hashes = passed.pulled, drive.join.hashes
+                self.account.pulled, self.hashes = passed.pulled, drive.join.hashes
                 self._versioning.loaded(passed.step, passed.pulled.versions)
                 self._setbacks.passed()
                 self.end()
@@ -109,7 +109,7 @@ class Pulls:
         self, puller: Puller, state: State, fetch: effects.FetchPart, on_slow: Callable[[], None]
     ) -> Fetched:
         def progressed(progress: Progress) -> None:
-            self._account.progressed(progress)
+            self.account.progressed(progress)
             if progress.verified_bytes < progress.total_bytes:
                 on_slow()
 

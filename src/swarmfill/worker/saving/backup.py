@@ -48,21 +48,8 @@ _FOLDERS = ("/tmp", "/var/tmp", ".")
 
 
 class Backup:
-    """Copies only when the first write is near, so that a pull that is refused costs nothing."""
-
-    def __init__(self) -> None:
-        self._wanted = False
-        self._copy: _Copy | None = None
-        self._seeded = b""
-
-    def keep(self) -> None:
-        self.discard()
-        self._wanted = True
-
-    def before_write(self, state: State) -> None:
+    def __init__(self, state: State) -> None:
         """Makes the copy. With no room it raises `JoinRefused`, so the old state stays on offer."""
-        if not self._wanted or self._copy:
-            return
         self._seeded = _seeded_of(state)
         try:
             self._copy = shortage.patiently(
@@ -75,26 +62,17 @@ class Backup:
                 "more memory, or make room for the state on a disk"
             ) from None
 
-    def revert(self, state: State) -> bool:
-        """Whether the state is now as it was at `keep`. If not, the copy stays for another try."""
-        wanted = self._wanted
+    def put_back(self, state: State) -> bool:
+        """Whether the state is now as it was. If not, there may be another try."""
         try:
-            if self._copy:
-                self._copy.put_back(state, self._seeded == _seeded_of(state) != b"")
+            self._copy.put_back(state, self._seeded == _seeded_of(state) != b"")
         except (OSError, MemoryError) as error:
             log.error("Cannot put this worker's old state back for now: %s.", error)
             return False
-        self.discard()
-        return wanted
+        return True
 
-    @property
-    def held(self) -> bool:
-        return bool(self._copy)
-
-    def discard(self) -> None:
-        copy, self._copy, self._wanted = self._copy, None, False
-        if copy:
-            copy.close()
+    def close(self) -> None:
+        self._copy.close()
 
 
 class _Copy:

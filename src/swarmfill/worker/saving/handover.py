@@ -20,7 +20,6 @@ from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.events import Standing
 from swarmfill.start import notes
-from swarmfill.worker.saving import rescue
 from swarmfill.worker.saving.saver import Saver
 
 log = logging.getLogger(__name__)
@@ -49,8 +48,7 @@ def save(
     handover, folder = standing.handover, notes.folder_of(config, name)
     assert handover
     if folder is None:
-        reason = "This worker is to found the next run, but has no handover_folder"
-        return name in handover.founders and bool(rescue.write(saver, reason))
+        return False
     terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
     run = standing.run.hex()
     electors = [each for each in handover.electors if handover.size % 2 or each != terms[0]]

@@ -1,0 +1,1 @@
+"""The parts of the engine, which carries out a life's effects in the trainer's process."""
