@@ -1,12 +1,14 @@
 """One life of one worker, on the public API. It records all that it sends and gets back."""
 
 import argparse
+import contextlib
 import logging
 import signal
 import sys
 import threading
 import time
 import zlib
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +25,14 @@ NOT_FINITE_SHARE = 0.02
 MEASURE_EVERY_S = 5
 NOTICE = signal.SIGRTMIN  # Save after this step.
 WILD = 30_000  # Twenty times the peak of any other gradient.
+
+
+def thread_names(process: psutil.Process) -> Counter[str]:
+    names = Counter[str]()
+    for thread in process.threads():
+        with contextlib.suppress(OSError):  # It has just ended.
+            names[Path(f"/proc/{process.pid}/task/{thread.id}/comm").read_text().strip()] += 1
+    return names
 
 
 class Client:
@@ -144,7 +154,7 @@ class Client:
             for role, process in [("trainer", trainer), *sidecars]:
                 try:
                     memory, descriptors = process.memory_info(), process.num_fds()
-                    threads = process.num_threads()
+                    names = thread_names(process)
                 except psutil.Error:
                     continue  # It has just been killed.
                 self.record(
@@ -153,7 +163,8 @@ class Client:
                     private_bytes=memory.rss - memory.shared,
                     shared_bytes=memory.shared,
                     descriptors=descriptors,
-                    threads=threads,
+                    threads=names.total(),
+                    thread_names=names,
                 )
 
     def enter(self, config: swarmfill.Config) -> swarmfill.Worker:

@@ -391,7 +391,16 @@ def flatness(history: History) -> Findings:
             "descriptors": early + 16 + members,  # It may have become the proposer.
         }.get(measure, early * 1.25 + 16)
         if late > allowed:
-            yield "flat", f"{process}: {measure} went from {early:.0f} to {late:.0f}"
+            names = f", and were at most {most_threads(history, process)}" * (measure == "threads")
+            yield "flat", f"{process}: {measure} went from {early:.0f} to {late:.0f}{names}"
+
+
+def most_threads(history: History, process: str) -> dict[str, int]:
+    """By name, in the sample that had the most."""
+    samples = (
+        r for x in history.lives.values() for r in x["usage"] if f"{x.id} {r['role']}" == process
+    )
+    return max(samples, key=lambda r: r["threads"]).get("thread_names", {})
 
 
 CHECKS = [

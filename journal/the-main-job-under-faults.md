@@ -31,4 +31,4 @@ No sample was lost or counted twice, and no wild step counted.
 - A flip seemed never to be repaired. It was found and repaired within two steps, and that worker's state equalled the others' from then on. The load clears its mark only when a repair changes the bytes, and the flip, low in a momentum, had gone in the next outer step's rounding.
 - Three workers seemed to stay in their loops. The load's time ran out 0.1 s after the first two had finished.
 - Two more jobs were still training when the time ran out, and were not run again.
-- Two leads in the job of fourteen were not traced: a joiner was left out for 23 s, and one sidecar's threads went from 10 to 34.
+- In the job of fourteen, a joiner was left out for 23 s, which was not traced. One sidecar [gained threads](bugs/sidecars-may-grow.md).

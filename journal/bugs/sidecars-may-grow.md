@@ -1,15 +1,29 @@
-# A long check saw growing threads or memory, and one stall
+# A long check saw growing memory, and one stall
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Open. The threads are explained, and the rest is not.
 
 **Found by** an independent check under faults at ec9bbba2, by a model.
 
 **How it shows.** The judge reported growth five times. In three of those, a sidecar gained 9 to 13 threads. It also reported one stall.
+In [a later job of fourteen workers](../the-main-job-under-faults.md), one sidecar's threads went from 10 to 34. Neither record was kept.
 
-**Cause.** It is untraced. The judge [takes a new role's streams for growth](../../checks/README.md#what-remains), so some of this may be no leak.
-
-**Tried,** at 784a3c2d. Three members with a state of 48 MB and striped sums served 200 joiners, two at a time. Each joiner was killed or stopped after 0.7 to 4 s.
+**Joins and deaths leak nothing,** at 784a3c2d. Three members with a state of 48 MB and striped sums served 200 joiners, two at a time. Each joiner was killed or stopped after 0.7 to 4 s.
 From the 20th joiner to the last, two sidecars stayed at 28 to 33 and 23 to 26 threads, and at 140 to 144 and 133 to 139 MB. The trainer did not change at all.
-So joins and deaths leak nothing. Cuts, repairs and recoveries were not tried.
 
-**Test.** None. It took a long run of `checks/` under faults, and no shorter case is known.
+**The threads that come and go are the streams'.** The first guess was the event loop's pool, which could grow to 32 and never shrinks. It is now capped at 8, and the sums have 8 of their own.
+The pools' and the streams' threads also have names now, which the check records. It then ran with striped sums through 154 faults, among them 28 cuts and 31 flips.
+
+| a sidecar's threads, in 646 samples | most |
+| --- | --- |
+| native streams | 92 |
+| the event loop's pool | 2 |
+| the sums' pool | 3 |
+| all others | 8 |
+
+So the guess was wrong. In the nine sidecars that lived longest, the streams' threads rose and fell by dozens, and all others together stayed between 8 and 11.
+Each stream has a thread, and an unused one is kept for 60 s. A member that begins to own stripes for twelve others therefore gains 24 at once, as the one of fourteen did.
+
+**The stall** is untraced. If it was the judge's label `stall`, some survivor did not report a lost majority within 5 s. In 80 simulated losses of a majority, the last survivor
+reported it after 1.7 s in the median. The six slowest took 3.0 to 3.7 s, and each was a member with no vote. A busy machine could add the rest.
+
+**Test.** `tests/net/test_loop.py` has the cap. The stall has none, since no case is known.

@@ -135,7 +135,7 @@ PyObject *require_addresses(PyObject *module, PyObject *args);
 PyObject *wait_for_memory(PyObject *module, PyObject *args);
 
 bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable);
-void lower_priority(void);
+void become_bulk(void);
 void threads_init(ThreadSet *threads);
 /* These two need the lock. */
 void threads_add(ThreadSet *threads, Socket *sock);

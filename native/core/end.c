@@ -45,7 +45,7 @@ static void *call(void *argument) {
     threads_add(&self->threads, &stream.sock);
     pthread_mutex_unlock(&self->threads.lock);
     start_threads(self, 2);
-    lower_priority();
+    become_bulk();
     if (dialed && stream_begin(&stream) && stream_confirm(&stream)) self->serve(self, &stream);
     stream_end(&stream, &self->threads);
     return NULL;

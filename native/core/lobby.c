@@ -71,7 +71,7 @@ static void see_out(Visitor *visitor) {
 
 static void *visit(void *argument) {
     Visitor *visitor = argument;
-    lower_priority();
+    become_bulk();
     if (stream_begin(&visitor->stream)) visitor->end->serve(visitor->end, &visitor->stream);
     see_out(visitor);
     return NULL;

@@ -2,6 +2,7 @@
 #include "core.h"
 
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -40,8 +41,11 @@ bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable) {
     return !error;
 }
 
-/* Of this thread alone, on Linux. Steps and heartbeats come before any block. */
-void lower_priority(void) { setpriority(PRIO_PROCESS, 0, GREATER(getpriority(PRIO_PROCESS, 0), BULK_NICENESS)); }
+/* Names this thread for `top -H`, and lowers its priority, since steps and heartbeats come before any block. */
+void become_bulk(void) {
+    prctl(PR_SET_NAME, "swarmfill-bulk");
+    setpriority(PRIO_PROCESS, 0, GREATER(getpriority(PRIO_PROCESS, 0), BULK_NICENESS));
+}
 
 void threads_init(ThreadSet *threads) {
     *threads = (ThreadSet){.generation = generation};

@@ -184,6 +184,9 @@ def in_background(work: Callable[[], object], name: str) -> None:
 class Pool(ThreadPoolExecutor):
     """An executor that works on the caller's thread when it cannot start one that it needs."""
 
+    def __init__(self, max_workers: int, thread_name_prefix: str = "swarmfill-work") -> None:
+        super().__init__(max_workers, thread_name_prefix, _show_name, (thread_name_prefix,))
+
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         future: Future[T] = Future()
         # A failed `submit` leaves its job in the queue, so the call goes to whoever takes it first.
@@ -199,6 +202,12 @@ class Pool(ThreadPoolExecutor):
                 raise
             _run_once(untaken)
         return future
+
+
+def _show_name(name: str) -> None:
+    """Gives the kernel this thread's name, for `top -H`. Python does so only from 3.14."""
+    with contextlib.suppress(OSError, MemoryError), open("/proc/thread-self/comm", "w") as file:
+        file.write(name)
 
 
 def _run_once(untaken: list[tuple[Future[T], Callable[[], T]]]) -> None:

@@ -15,6 +15,9 @@ from swarmfill import shortage
 
 log = logging.getLogger(__name__)
 
+_THREADS = 8
+"""For files, names and imports. A pool never shrinks, and by default grows to 32 in a burst."""
+
 
 def _is_abandoned(context: dict[str, Any]) -> bool:
     """Whether an error is only that of a handshake that was given up.
@@ -33,7 +36,7 @@ class Loop(uvloop.Loop):
 
     def __init__(self) -> None:
         super().__init__()
-        self._pool = shortage.Pool(thread_name_prefix="swarmfill-loop")
+        self._pool = shortage.Pool(_THREADS, "swarmfill-loop")
 
     def run_in_executor(  # type: ignore[override]
         self, executor: Any, func: Callable[..., Any], *args: Any
