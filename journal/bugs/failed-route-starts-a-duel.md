@@ -15,4 +15,4 @@ ballot to everybody, and all followed it. The old leader's region then did the s
 
 **Cost.** A failover after a crash that closes the leader's connections takes up to one more round trip.
 
-**Tests.** `tests/lab/simulator/test_failed_routes.py`
+**Tests.** `tests/lab/simulator/test_failed_routes.py` and `tests/group/test_bridges.py`
