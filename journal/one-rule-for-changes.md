@@ -16,7 +16,7 @@ The manual said that only `apply` may change the state, but the code let a progr
 Once `found` or `join` has returned, a replicated tensor changes only in `apply` or inside `worker.editing()`. Any other change is wrong, whoever made it, so a changed state never wins. Plain values are free, and are only compared between workers. All four guesses are deleted.
 
 - **Plain values.** A root covers the tensors and the values. When it moves, the worker compares the blocks' hashes, which it has anyway. If those are equal, the seal follows. This spares the lowered rate that defeated the earlier strict mode, and costs no pass over the state.
-- **The block** checks the state, stops serving it, and seals what the program leaves. The worker's claim then carries the root that it had before. So a standby that still holds that root is known to be out of date, and pulls again. Without that fact, it would have stopped as a rival of the only trainer.
+- **The block** checks the state, stops serving it, and seals what the program leaves. The worker's claim then carries the root that it had before, and so does the audit's result. So a standby that still holds that root is known to be out of date, and pulls again. Without that fact, it would have stopped as a rival of the only trainer. At first only the leader had it, and a standby that lagged at that step went on without the edit.
 - **A founder** now always seals its first step, which costs one hash in `found`.
 - **A save** compares the root that it takes anyway with the seal. If it must refuse, the worker writes a marked rescue file as it closes.
 - **A joiner of a lone member** asks that member's sidecar for its seal, which takes one round trip and no hash. To have the donor check instead would hash the whole state again for every rolling join.

@@ -92,6 +92,8 @@ def test_a_declared_edit_reaches_a_save_a_standby_and_a_joiner(configs, tmp_path
             else:
                 tuned.frozen.mul_(3)
         assert (frozen_in(worker.save(tmp_path / "saved")) == 3).all()
+        while not ((spare.frozen == 3).all() or waiting.done()):  # Its step moves during the pull.
+            tuned.train(worker, 2)
         goal = worker.core.step + 5
         while standby.core.step < goal and not waiting.done():
             tuned.train(worker, 2)

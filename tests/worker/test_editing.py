@@ -32,12 +32,14 @@ class Program:
     def __init__(self, config):
         arrays = {name: np.ones(VALUES, np.float32) for name in ("weights", "teacher")}
         self.state, self._config = {**arrays, "rate": 0.5}, config
+        self.applying = threading.Lock()
 
     def enter(self, how=swarmfill.found, **options):
         return how(self.state, self._apply, self._config, **options)
 
     def _apply(self, update):
-        self.state["weights"] += np.float32(self.state["rate"])
+        with self.applying:
+            self.state["weights"] += np.float32(self.state["rate"])
 
 
 @pytest.fixture
@@ -123,14 +125,18 @@ def test_a_flip_beside_a_new_plain_value_is_still_repaired(programs):
         assert (program.state["teacher"] == 1).all() and (program.state["weights"] == 4.5).all()
 
 
-def test_a_standby_takes_the_only_trainers_declared_edit(programs):
+@pytest.mark.parametrize("lags", [False, True])
+def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags):
     trainer, spare = programs
     with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
         waiting = in_background(standby.wait)
         while standby.step < 5:
             train(worker, worker.step + 1)
-        with worker.editing():
-            trainer.state["teacher"] *= 3
+        with spare.applying if lags else contextlib.nullcontext():
+            train(worker, worker.step + 2)
+            with worker.editing():
+                trainer.state["teacher"] *= 3
+            train(worker, worker.step + 2)
         goal = worker.step + 5
         while standby.step < goal and not waiting.done():
             train(worker, worker.step + 1)

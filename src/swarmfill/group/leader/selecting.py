@@ -220,6 +220,7 @@ def _audit_result(step: int, finding: Finding) -> AuditResult:
         by=finding.authors[:MAX_AUTHORS],
         parts=dict(finding.holders[0].parts),
         changed=finding.undeclared,
+        unedited=max(each.lineage.unedited for each in finding.holders),
     )
 
 

@@ -149,6 +149,8 @@ class VerificationStatus:
                 if audit_result.sole
                 else _another_program(audit_result.step)
             )
+        if self._check.root == audit_result.unedited:  # The audit need not have heard this copy.
+            return AuditRemedy.REPAIR
         if self._check.changed and self._name not in audit_result.outvoted:  # It needs no vote.
             # The others may have changed too. If all withdrew, nobody would be left to say so.
             return (

@@ -160,7 +160,7 @@ class Auditing:
             yield from self._require_sound_donor(audit_result)
         if not life.is_verified or step != life.step:
             return
-        if not life.check.root and (yield from self.skips_check()):
+        if not (life.check.root or audit_result.unedited) and (yield from self.skips_check()):
             return
         told = life.last_report
         if life.is_joining and not (told and told.root and told.step == step):
