@@ -213,9 +213,8 @@ class Vote:
 
     @property
     def _needs_seal(self) -> bool:
-        """No audit checks a checkpoint. A run that has ended may have no better copy to give."""
-        terms, credits = self._roster.terms, self._roster.credits.values()
-        return terms.salvage and not (terms.authority or all(each.ended for each in credits))
+        """No audit checks a checkpoint. A stopped run's suspect copy is pulled by name."""
+        return self._roster.terms.salvage and not self._roster.terms.authority
 
     @property
     def _undialable(self) -> set[str]:
