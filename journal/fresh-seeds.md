@@ -50,3 +50,25 @@ The four had three causes, and the last was fixed in 397050f0.
 ## 50,000 seeds on one commit
 
 At 2ccecce9, [four failed](bugs/fresh-seeds-fail.md) of the 50,000 from 28000000. The judge excused at most 2,929, or 5.9%. In the order of the table above, its reasons came up 1,731, 858, 165, 161 and 14 times.
+
+## Excuses in two counts
+
+One count of excuses hid a bug, since it mixed safe stops with [recoveries that took a flipped state unasked](bugs/last-survivor-contradicts-its-seal.md). The command now counts a run as silent if a wrong state was even once trained on, copied or saved with no error and no question. That errs on the high side: a run that stops a step later is silent too, and so is a joiner's copy that its next check rejects.
+
+| code | first seed | seeds | failed | had a wrong state | stopped or asked | went on in silence |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1c7c635c | 30001000 | 600 | 0 | 225 | 18 | 19 |
+| 5e8ff9c0 | 30002000 | 1,500 | 0 | 570 | 48 | 40 |
+| 44f5034a | 30005000 | 900 | 0 | 328 | 26 | 12 |
+| 8dc1bd07 | 30006000 | 600 | 0 | 220 | 21 | 10 |
+
+So the silent share of the runs with a wrong state fell from 7.4% to 4.0%. Between the second row and the third, [a change outside `apply` stopped passing for the program's](one-rule-for-changes.md), and a checkpoint began to refuse a root that differs from its donor's seal.
+
+The 22 silent runs of the last two rows were sorted by the faults that had been played, and seven were read in their traces. They come from these causes:
+
+- A bit flips inside `apply`, in a worker with no second copy beside it.
+- A bit flips in a job that has no seals, as when other weights are swapped in.
+- Two newcomers with the same other program outvote, or are copied instead of, a single senior.
+- `recover` takes a lone survivor whose wrong `apply` has never been compared with another's. Nothing contradicts it, though `recover` does know that it is unproven.
+- The simulator's pull took a stopped run's flipped survivor, which the real `pull` saves aside. A checkpoint now refuses that root unless it names the survivor.
+- A joiner copies a flip, and then finds it by its donor's seal.
