@@ -50,7 +50,7 @@ The engine's other jobs went to files of their own:
 Two things stay outside. `Custody` is part of the life, and says when a repair begins, fails or is proven, which are the keeper's events.
 And `saving/rescue.py` still thins out the files of a worker's earlier starts, since that needs their contents.
 
-**What it found.** `tests/worker/keeping/test_endings.py` plays 25 histories of a copy with nine endings, four kinds of company and three outcomes of the last save,
+**What it found.** `tests/worker/keeping/test_endings.py` plays 27 histories of a copy with nine endings, four kinds of company and three outcomes of the last save,
 in under a second. To write the rules down in one place, and that table beside them, showed three bugs:
 
 - [An error between a step and its check left no file](bugs/error-before-a-steps-check-leaves-no-file.md).

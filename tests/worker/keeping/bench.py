@@ -123,6 +123,9 @@ class Bench:
         self.life.step, self.holds = 9, "step 9"
         self.keeper.loaded(9)
 
+    def revert(self):
+        assert self.run(self.keeper.reverts())
+
     def _perform(self, action):
         match action:
             case actions.SetAside():

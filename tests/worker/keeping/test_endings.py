@@ -23,6 +23,7 @@ class Case(NamedTuple):
 
 
 WHOLE, OLD = ("step 2", 2, False), ("step 2", 2, True)
+NEXT = "step 3", 3, False
 TWO = "found step step"
 CASES = {
     "new": Case("", Condition.NONE, None, True),
@@ -46,6 +47,8 @@ CASES = {
     "loaded": Case(f"{TWO} dial load", Condition.WITHDRAWN, WHOLE, True),
     "replaying": Case(f"{TWO} dial load begin_apply", Condition.APPLYING, WHOLE, True),
     "replaying unloaded": Case(f"{TWO} dial apply", Condition.WITHDRAWN, WHOLE, True),
+    "put back": Case(f"{TWO} dial load revert", Condition.WITHDRAWN, WHOLE, True),
+    "on offer again": Case(f"{TWO} dial pin revert publish step", Condition.WHOLE, NEXT),
     "repaired": Case(f"{TWO} dial load publish", Condition.WHOLE, ("step 9", 9, False)),
     "outvoted": Case(f"{TWO} outvote dial", Condition.WITHDRAWN, OLD, True, True),
     "outvoted loading": Case(f"{TWO} outvote dial pin", Condition.LOADING, OLD, True, True),
@@ -135,7 +138,7 @@ def test_a_dispute_leaves_the_workers_own_state_whoever_stays(name):
 @pytest.mark.parametrize("ending", [n for n, (cause, _) in ENDINGS.items() if cause])
 def test_the_program_is_left_with_a_verified_repair_or_with_its_old_state(name, ending):
     bench = ended(name, ending, Others(has_member=True), "none has failed")
-    step = 9 if name == "repaired" and ending != "disputes" else 2
+    step = {"repaired": 2 if ending == "disputes" else 9, "on offer again": 3}.get(name, 2)
     assert (bench.holds, bench.life.step, bench.keeper.is_mixed) == (f"step {step}", step, False)
 
 

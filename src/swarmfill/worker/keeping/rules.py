@@ -103,6 +103,8 @@ class _Kept:
     """None unless it is verified."""
     is_outvoted: bool
     is_copied: bool = False
+    is_back: bool = False
+    """It has been put back, and is kept until it is published again."""
 
 
 class Keeper:
@@ -163,6 +165,8 @@ class Keeper:
 
     def published(self, step: int, is_damaged: bool) -> Steps[None]:
         self.condition, self._step, self.is_repairing = Condition.WHOLE, step, False
+        if self._kept and self._kept.is_back:
+            self._kept = None
         if self._damaged_step is not None and not is_damaged:
             self._damaged_step = None
             yield actions.Delete(Until.REPAIRED)
@@ -235,7 +239,9 @@ class Keeper:
             if not (yield actions.PutBack(kept.step)):
                 return False
             self.loaded(kept.step)
-        yield from self.discards()
+            kept.is_copied = False
+            yield actions.Drop()
+        kept.is_back = True
         return True
 
     def pull_is_refused(self) -> Steps[None]:
