@@ -165,7 +165,9 @@ def test_a_block_takes_no_commit(programs):
         train(worker, 1)
 
 
-def test_a_save_takes_a_plain_value_and_an_edit_but_no_other_change(programs, tmp_path, folder):
+def test_a_save_takes_a_plain_value_and_an_edit_but_no_other_change(
+    programs, tmp_path, folder, caplog
+):
     state, path = programs[0].state, tmp_path / "checkpoint"
     with programs[0].enter() as worker:
         train(worker, 2)
@@ -179,6 +181,7 @@ def test_a_save_takes_a_plain_value_and_an_edit_but_no_other_change(programs, tm
     swarmfill.restore(saved := Program(None).state, path)
     assert (saved["teacher"] == 3).all() and (saved["weights"] == 2).all()
     assert list(map(is_marked, rescue_files(folder))) == [True]
+    assert "TMPDIR" not in caplog.text
 
 
 def test_a_lone_worker_puts_back_a_bit_that_flips_while_it_waits_for_its_update(programs):

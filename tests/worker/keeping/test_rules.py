@@ -202,3 +202,20 @@ def test_only_the_next_founder_needs_a_file_in_place_of_a_handover_folder(bench,
     bench.refuses = () if has_room else actions.Write
     is_saved = bench.run(bench.keeper.has_no_folder(events.Handover((founder,), 0, 0)))
     assert is_saved == bool(bench.files) == (founder == "a" and has_room)
+
+
+def test_a_member_with_company_has_nothing_to_review(bench):
+    bench.step(b=None).stand(members=2)
+    assert not bench.keeper.is_due(0.0, bool)
+
+
+@pytest.mark.parametrize("script", ["", "change begin_apply", "change dial pin"])
+def test_a_refused_save_leaves_no_file_of_a_state_that_is_sound_again_or_mixed(bench, script):
+    bench.run(bench.play(script).keeper.has_closed(was_refused=True))
+    assert not bench.files
+
+
+def test_a_dispute_writes_the_old_state_unmarked_although_the_repair_has_changed(bench):
+    bench.play("dial load publish change")
+    bench.run(bench.keeper.stops(rules.Cause.DISPUTE))
+    assert [each[:3] for each in bench.files] == [("step 2", 2, False)]
