@@ -46,7 +46,10 @@ def train(options, config, path):
         time.sleep(len(outcome.syncs) * options.apply_ms / 1e3)
         if outcome.syncs:
             due_at = replica._schedule.step_after(outcome.syncs[0].number + 1)
-            record(counted=[[*each.counted] for each in outcome.syncs], lag=replica._step - due_at)
+            record(
+                counted=[[*each.counted] for each in outcome.syncs],
+                lag=replica._books.position - due_at,
+            )
         return outcome
 
     def offer_slowly(*arguments):

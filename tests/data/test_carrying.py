@@ -2,7 +2,6 @@
 
 import collections
 import copy
-import itertools
 import json
 import random
 from pathlib import Path
@@ -14,62 +13,27 @@ from swarmfill.data import shuffle, spans
 from swarmfill.data.lending import Lender
 from swarmfill.data.spans import Span
 from swarmfill.group.events import IN_ORDER
-from swarmfill.outer.schedule import Schedule
 from swarmfill.state import codec
-from tests.data.streams import Stream
 from tests.data.updates import restored
+from tests.outer.lockstep import Lockstep
 
 STORED = json.loads((Path(__file__).parents[1] / "stored/core/samplers-3bb0b7c.json").read_text())
 
 
-@pytest.mark.parametrize("seed", range(60))
-def test_each_sample_reaches_each_part_once(seed):
-    dice, names = random.Random(seed), (f"w{number}" for number in itertools.count())
-    length, epochs, size = dice.randint(30, 400), dice.randint(1, 3), dice.randint(2, 6)
-    terms = {"parts": dice.randint(1, 7), "stride": dice.randint(1, 3), "lead": dice.randint(4, 12)}
-
-    def sampler():
-        return Sampler(length, dice.randint(1, 5), epochs=epochs, seed=seed)
-
-    def some(share):
-        return [name for name in group.trainers if dice.random() < share]
-
-    group, dying = Stream(sampler(), itertools.islice(names, size), **terms), dice.random() * 0.04
-    while not group.sampler.done or group.sampler.owed:
-        going = {
-            name: dice.choice([None, None, IN_ORDER]) for name in some(dying)[:-1] + some(0.01)
-        }
-        going.pop(next(iter(group.trainers)), None)
-        epoch = group.sampler.epoch
-        group.sync(going, some(0.15), some(0.01), lambda _: dice.random() < 0.005)
-        assert group.sampler.epoch >= epoch and group.syncs < 5000
-        if group.sampler.epoch > epoch and not group.sampler.owed:
-            assert not group.lacking(group.sampler.epoch)
-        if len(group.trainers) < size and dice.random() < 0.3:
-            group.join(next(names))
-        if dice.random() < 0.01:
-            group.start(
-                restored(group.sampler.state_dict(), sampler()), itertools.islice(names, size)
-            )
-    assert not group.lacking(epochs) and not group.sampler.skipped
-
-
 def test_a_span_that_is_longer_than_a_byte_can_count_keeps_its_parts():
-    group = Stream(Sampler(3000), "ab", parts=2, stride=1, lead=600)
-    group.dealer._schedule = Schedule(1000, 2, 1)
-    group.stride = 280
+    group = Lockstep(Sampler(3000), "ab", parts=2, stride=280, overlap=19)
     for step in range(40):
-        group.sync({"b": None} if step == 2 else None)
+        group.sync({"b": None} if step == 2 else {})
     assert group.sampler.done and not group.lacking(1)
 
 
 def test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once():
-    group = Stream(Sampler(16, 4, shuffle=False), "a")
+    group = Lockstep(Sampler(16, 4, shuffle=False), "a")
     for _ in range(3):
         group.sync()
     group.sampler.state["fatal"] = [5]
     for _ in range(2):
-        group.start(restored(group.sampler.state_dict(), Sampler(16, 4, shuffle=False)), "a")
+        group.start_again(Sampler(16, 4, shuffle=False), "a")
         group.sync(), group.sync(), group.sync()
     while not group.sampler.done:
         group.sync()
@@ -82,16 +46,16 @@ def test_a_batch_that_a_new_size_has_left_with_no_sample_holds_up_no_end():
         sampler.advance(
             Update(0, ("a",), 1, b"", (), (0,), 1, notes={0: sampler.put_back(samples=[3])})
         )
-    group = Stream(restored(sampler.state, Sampler(4, 1, shuffle=False)), "a")
+    group = Lockstep(restored(sampler.state, Sampler(4, 1, shuffle=False)), "a")
     for _ in range(20):
         group.sync()
     assert (group.sampler.done, group.lacking(1)) == (True, {(0, 3)})
 
 
 def test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_have_half_sent():
-    group = Stream(Sampler(10**6, 4), "abcd", parts=50, lead=12)
+    group = Lockstep(Sampler(10**6, 4), "abcd", parts=50, overlap=4)
     for step in range(70):
-        group.sync({"c": None, "d": IN_ORDER} if step == 69 else None)
+        group.sync({"c": None, "d": IN_ORDER} if step == 69 else {})
     group.join("e")
     group.sync()
     assert any(span.carried for span in Lender(group.sampler).lease("e").spans)
@@ -99,8 +63,8 @@ def test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_hav
 
 
 def test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end(monkeypatch):
-    group = Stream(Sampler(64_000, 32, epochs=None), "abcdefgh", parts=4, stride=25, lead=100)
-    visits, cut, deal = [], Span.cut, group.dealer.deal
+    group = Lockstep(Sampler(64_000, 32, epochs=None), "abcdefgh", parts=4, stride=25, overlap=24)
+    visits, cut, deal = [], Span.cut, group.state.dealer.deal
 
     def counting(*arguments):
         with monkeypatch.context() as patch:
@@ -108,10 +72,10 @@ def test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end(
             patch.setattr(Span, "cut", lambda *given: visits.append(None) or cut(*given))
             deal(*arguments)
 
-    group.dealer.deal = counting
+    group.state.dealer.deal = counting
     for step in range(30):
         visits.clear()
-        group.sync({"g": None, "h": None} if step == 8 else None)
+        group.sync({"g": None, "h": None} if step == 8 else {})
         assert len(visits) < 150 and len(codec.encode(group.sampler.state_dict())) < 8000
 
 
@@ -132,10 +96,10 @@ def test_a_state_of_3bb0b7c_gives_each_part_exactly_what_it_lacked(name):
     saved, counts = STORED[name]["state"], STORED[name]["counts"]
     epochs = saved["epochs"]
     sampler = restored(saved, Sampler(160, 4, epochs=epochs, seed=saved["seed"]))
-    group = Stream(sampler, "xy")
+    group = Lockstep(sampler, "xy")
     while not sampler.done:
         group.sync()
-    reached = collections.Counter((part, index) for part, _, index in group.counts.elements())
+    reached = collections.Counter((part, index) for part, _, index in group.counted())
     missed = {
         index: {epochs - row[index] - reached[part, index] for part, row in enumerate(counts)}
         for index in range(160)
@@ -147,10 +111,10 @@ def test_a_state_of_3bb0b7c_gives_each_part_exactly_what_it_lacked(name):
 
 def test_samples_that_3bb0b7c_had_spared_are_still_kept_from_a_lone_worker():
     saved = STORED["spared samples"]["state"]
-    group = Stream(restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"])), "x")
+    group = Lockstep(restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"])), "x")
     while not group.sampler.done:
         group.sync()
-    assert {*saved["spared"]}.isdisjoint(index for _, _, index in group.counts)
+    assert {*saved["spared"]}.isdisjoint(index for _, _, index in group.counted())
     assert (group.sampler.skipped, group.sampler.owed) == (0, 12)
 
 
@@ -162,7 +126,7 @@ def test_a_suspect_that_028297a_saved_is_still_one():
     sampler = restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"]))
     found = {each.start for each in sampler.returned() if each.record.lost}
     assert suspects and found >= {each["start"] for each in suspects}
-    group = Stream(sampler, "xy")
+    group = Lockstep(sampler, "xy")
     for step in range(200):
-        group.sync({"y": IN_ORDER} if step == 50 else None)
+        group.sync({"y": IN_ORDER} if step == 50 else {})
     assert sampler.done

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from swarmfill import Sampler
-from swarmfill.data import batch_notes, parts, resuming
+from swarmfill.data import batch_notes
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Borrower
 from swarmfill.data.parts import Cut
@@ -17,8 +17,8 @@ from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, Offered
-from tests.data.streams import Stream
 from tests.data.updates import restored, update
+from tests.outer.lockstep import Lockstep
 
 
 def batches_left(sampler):
@@ -36,28 +36,20 @@ def test_a_batch_is_muted_in_just_the_values_that_it_has_reached_under_any_cuts(
         cut = Cut(dice.randint(1, 7), dict(dice.sample([*sizes.items()], 3)))
         values = [(name, at) for name, size in cut.sizes.items() for at in range(size)]
         sampler = restored(sampler.state_dict(), Sampler(60, shuffle=False))
-        resuming.cut_anew(sampler.state, cut)
-        muted = {
-            batch.start: parts.reached(sampler.state["parts"], batch.mask, cut.sizes)
-            for span in sampler.returned()
-            for batch in span.batches()
-        }
-        group = Stream(sampler, "ab", parts=cut.parts)
+        group = Lockstep(sampler, "ab", parts=cut.parts, sizes=cut.sizes)
         for _ in range(steps):
             group.sync()
-        for part, _, index in group.counts.elements():
-            for at in range(*cut.edges[part : part + 2]):
-                counts[index, values[at]] += not any(a <= at < b for a, b in muted.get(index, ()))
+        counts.update((index, values[at]) for at, _, index in group.counted())
     assert sampler.done and counts == dict.fromkeys(itertools.product(range(60), values), 1)
 
 
 def test_a_sampler_that_goes_on_in_lockstep_hands_out_what_was_leased():
-    group = Stream(Sampler(200, 2), "ab", parts=1)
+    group = Lockstep(Sampler(200, 2), "ab", parts=1)
     for _ in range(5):
         group.sync()
     (sampler := Sampler(200, 2)).load_state_dict(group.sampler.state_dict())
     foreseen, left = list(sampler.forecast(0, 1)), list(batches_left(sampler))
-    used = [index for _, _, index in group.counts]
+    used = [index for _, _, index in group.counted()]
     assert foreseen == left and sorted(itertools.chain(used, *left)) == list(range(200))
 
 
@@ -70,7 +62,7 @@ def test_a_state_that_names_no_parts_opens():
 @pytest.mark.parametrize("count", [1, 4])
 @pytest.mark.parametrize("steps", range(5, 9))
 def test_a_new_size_applies_to_the_leased_batches_and_leaves_none_of_one(size, count, steps):
-    group = Stream(Sampler(8064, 64), "ab", parts=count, lead=20)
+    group = Lockstep(Sampler(8064, 64), "ab", parts=count, overlap=8)
     for _ in range(steps):
         group.sync()
     left = list(batches_left(restored(group.sampler.state_dict(), Sampler(8064, size))))
@@ -86,16 +78,13 @@ def test_a_new_size_applies_to_the_leased_batches_and_leaves_none_of_one(size, c
 def test_a_new_size_applies_at_once_and_the_last_rounds_batches_come_singly(
     size, length, cuts_anew
 ):
-    group = Stream(Sampler(length, 8, epochs=2), "a", parts=8)
-    resuming.cut_anew(group.sampler.state, Cut(8, {"x": 8}))
+    group = Lockstep(Sampler(length, 8, epochs=2), "a", parts=8)
     for _ in range(12):
         group.sync()
-    sampler, sizes = restored(group.sampler.state_dict(), Sampler(length, size, epochs=2)), []
-    if cuts_anew:
-        resuming.cut_anew(sampler.state, Cut(8, {"x": 8, "y": 0}))
-    group.start(sampler, "b")
+    sampler, sizes = Sampler(length, size, epochs=2), []
+    group.start_again(sampler, "b", sizes={"x": 8, "y": 0} if cuts_anew else None)
     while not sampler.epoch:
-        sizes += filter(None, [len(group.trainers["b"].batch)])
+        sizes += filter(None, [len(group.players["b"].batch)])
         group.sync()
     assert not group.lacking(1)
     assert sizes[:32].count(size) >= 30  # The lease's untouched batches may end on two short ones.

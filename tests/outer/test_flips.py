@@ -294,7 +294,7 @@ def training_on_the_damage(config):
             trainer.flip(WEIGHTS, PARTS - 1)
             trainer.spoil_the_model(worker)
             trainer.run(worker, 2)
-            assert trainer.model.weight.median() < 1 and thread._staged
+            assert trainer.model.weight.median() < 1 and thread._box.staged
         finally:
             trained.set()
         trainer.run(worker, 10 * PARTS)

@@ -116,6 +116,7 @@ class Lender:
         silent = {*hung, *update.absent, *update.departed}
         with self.changing() as (pool, accounts):
             settlement, banned = self._sampler.settlement(pool, update), pool.banned
+            settlement.held = len(doubted)
             absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
             for name, account in list(accounts.items()):
                 report, believed = reports.get(name), name not in doubted

@@ -62,8 +62,8 @@ def patience_s(batch: Span | None) -> float:
 
 
 def held_size(batch: Span | None) -> float:
-    """The size of the offer that was held back. After a failure it is dealt like any other."""
-    if not batch or not batch.record.held or batch.record.lost or batch.record.workers:
+    """The size of the offer that was held back. A later failure takes that mark away."""
+    if not batch or not batch.record.held or batch.record.lost:
         return 0.0
     return batch.record.held[1]
 
@@ -149,6 +149,7 @@ class Health:
             doubts += not excused
         workers, witnesses = tuple(dict.fromkeys((*record.workers, name)))[:2], min(size, 2)
         batch = batch.noting(faults=faults, doubts=doubts, excused=excused, workers=workers)
+        batch = batch.noting(held=None)
         if len(faults) == MAX_FAULTS and len(set(faults)) >= witnesses:
             return batch, True
         return batch, doubts + len(faults) >= MAX_FAILURES and len(workers) >= witnesses

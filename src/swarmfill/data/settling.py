@@ -27,6 +27,8 @@ class Settlement:
         self._were_absent = set(pool.health.absent)
         self.overflows = 0
         """How many it has traced to a bad batch."""
+        self.held = 0
+        """How many workers are held back. They are no witnesses, and may stay so to the end."""
 
     @property
     def awaits_workers(self) -> bool:
@@ -65,7 +67,8 @@ class Settlement:
         elif starts := [piece.start for piece, _ in failed if not piece.record.shown]:
             pool.health.note_no_success(name, starts[0])
         for piece, note in failed:
-            batch, convicted = pool.health.count_failure(piece, name, note, self._update.size)
+            size = self._update.size - (self.held if pool.is_pressing(piece) else 0)
+            batch, convicted = pool.health.count_failure(piece, name, note, size)
             if convicted:
                 pool.put(rest := self._give_up(batch, note))
                 self.overflows = max(self.overflows, 0 if rest else batch.record.doubts)

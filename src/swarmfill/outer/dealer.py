@@ -37,6 +37,10 @@ class Dealer:
         self._absent_at: dict[str, float] = {}
         """Not replicated. It reaches the state only through a header."""
 
+    @property
+    def is_done(self) -> bool:
+        return self._sampler.done
+
     def hand(self, name: str) -> Hand:
         lagging = [each for each, at in self._absent_at.items() if monotonic() - at > _LAG_S]
         return Hand(self._lender.lease(name), tuple(lagging[:_MOST_LAGGING]))
@@ -69,7 +73,7 @@ class Dealer:
             # A joiner gets its lease with its rank, one step before its first header.
             names = dict.fromkeys((*working, *(update.arrived if least else ())))
             lender.lend(update, names, least, least + least // 2, checkers)
-        return self._sampler.done and {header.pending for header in working.values()} == {False}
+        return self.is_done and {header.pending for header in working.values()} == {False}
 
     def _overdue(
         self,

@@ -14,6 +14,7 @@ from typing import Any
 from swarmfill.data.lending import Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, LayoutMismatch
+from swarmfill.outer import books
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
@@ -100,10 +101,7 @@ class HeldState:
 
     @property
     def trainer_step(self) -> int:
-        """The inner step at which the last sync was due."""
-        outer = self.outer
-        commits = self._schedule.step_after(outer.syncs) + outer.shift
-        return outer.stopped_at or commits - outer.idle_steps
+        return books.inner_step(self.outer, self._schedule)
 
     def touches(self, update: Update) -> list[str | None]:
         return [self._part_of(name) for name in self.outer.touches(update)]

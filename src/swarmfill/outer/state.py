@@ -8,7 +8,7 @@ from __future__ import annotations
 import logging
 import math
 import threading
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -67,7 +67,7 @@ class OuterState:
         self.stopped_at = 0
         """`trained_to`, in a handover and while nobody has a batch. A next run begins there."""
         self.trained_to = 0
-        """The last inner step that anybody has trained, or 0 if that is not known."""
+        """The last inner step that anybody has trained. It is -1 from an early checkpoint."""
         self.idle_steps = 0
         """The commits made meanwhile, which bring syncs about and are no inner steps."""
         self.outer: dict[str, float] = {}
@@ -120,8 +120,7 @@ class OuterState:
         """
         update, _ = last_word.heard(update)
         outcome = self._decide(update)
-        if outcome.syncs:
-            self._count_steps(outcome.headers.values())
+        self._count_steps(outcome)
         for at, sync in enumerate(outcome.syncs):
             if sync.counted:
                 total, part = self._total(update, at), self.part(sync.number)
@@ -131,7 +130,10 @@ class OuterState:
                 if self.buffers:
                     self._step_buffers(sync, total)
             self.syncs += 1
-        return outcome._replace(finished=bool(self.dealer and self.dealer.deal(update, outcome)))
+        finished = bool(self.dealer and self.dealer.deal(update, outcome))
+        if finished:
+            self.stopped_at = self.trained_to
+        return outcome._replace(finished=finished)
 
     def state_dict(self) -> dict[str, Any]:
         padding = [
@@ -139,15 +141,15 @@ class OuterState:
         ]
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
-        rare = {"shift": self.shift, "stopped_at": self.stopped_at}
-        rare |= {"trained_to": self.trained_to, "idle_steps": self.idle_steps}
+        own["trained_to"] = self.trained_to
+        rare = {"shift": self.shift, "stopped_at": self.stopped_at, "idle_steps": self.idle_steps}
         return own | {name: value for name, value in rare.items() if value} | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
         self.syncs, self.shift = state_dict["syncs"], state_dict.get("shift", 0)
         self.stopped_at = state_dict.get("stopped_at", 0)
-        self.trained_to = state_dict.get("trained_to", 0)
+        self.trained_to = state_dict.get("trained_to", -1)
         self.idle_steps = state_dict.get("idle_steps", 0)
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
@@ -159,11 +161,18 @@ class OuterState:
             for part, start, stop in state_dict["padding"]:
                 self.padding[part].append(slice(start, stop))
 
-    def _count_steps(self, headers: Collection[Header]) -> None:
-        self.trained_to = max(self.trained_to, *(each.trained_to for each in headers))
-        self.idle_steps = max(self.idle_steps, *(each.idle_steps for each in headers))
-        all_rest = {each.rests for each in headers if not each.hung} == {True}
-        has_stopped = all_rest or any(each.draining for each in headers)
+    def _count_steps(self, outcome: Outcome) -> None:
+        """Once the data has ended, a trainer that wakes adds no step, unless its work counts."""
+        headers = outcome.headers.values()
+        if self.dealer and self.dealer.is_done and not outcome.contributors:
+            self.stopped_at = self.trained_to
+            return
+        self.trained_to = max([self.trained_to, *(each.trained_to for each in headers)])
+        has_stopped = bool(self.stopped_at)
+        if outcome.syncs:
+            self.idle_steps = max(self.idle_steps, *(each.idle_steps for each in headers))
+            all_rest = {each.rests for each in headers if not each.hung} == {True}
+            has_stopped = all_rest or any(each.draining for each in headers)
         self.stopped_at = self.trained_to if has_stopped else 0
 
     def _due(self, headers: Mapping[str, Header]) -> int:

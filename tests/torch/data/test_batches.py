@@ -118,7 +118,7 @@ def test_a_worker_that_was_dropped_gives_up_the_steps_on_batches_that_are_now_ot
         finally:
             sidecar.resume()
         thread = trainings[2]._sync_thread  # It tells the trainer just after the state has changed.
-        wait_for(lambda: thread.over if scheme is DiLoCo else thread.lease.number != lease)
+        wait_for(lambda: thread.over if scheme is DiLoCo else thread._box.lease.number != lease)
         used = step(in_hand).used
         back.set()
         return moved, used, model[0][torch.cat([unheard, in_hand])].round().tolist()

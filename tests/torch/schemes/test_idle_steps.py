@@ -99,7 +99,7 @@ def test_without_a_sampler_a_drain_waits_for_the_work_of_a_busy_trainer(configs,
         try:
             assert stepped.wait(PATIENCE_S)
             while True:
-                is_drained, headers = jobs[0].drain_step(), jobs[0].replica._headers
+                is_drained, headers = jobs[0].drain_step(), jobs[0].replica._books.headers
                 if headers.keys() == {"w0", "w1"} and headers["w1"].hung and headers["w0"].draining:
                     return is_drained
         finally:
@@ -157,3 +157,14 @@ def test_the_group_ends_at_a_step_that_one_worker_has_reached_with_no_training(c
             job.step(worker)
         step, path = worker.step, worker.save(tmp_path / "saved")
     assert dealt(StreamingDiLoCo, 20, epochs=2).resumes_at(configs[0], path) == step
+
+
+def test_steps_on_a_programs_own_data_after_the_samplers_end_are_kept(configs, tmp_path):
+    job = dealt(StreamingDiLoCo, 20, shuffle=False)
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(20)):
+            job.step(worker)
+        while worker.step < 60:
+            job.step(worker)
+        path = worker.save(tmp_path / "saved")
+    assert 56 <= dealt(StreamingDiLoCo, 20, epochs=2).resumes_at(configs[0], path) <= 60

@@ -8,8 +8,8 @@ import torch
 
 from swarmfill import Sampler, Update
 from swarmfill.outer.header import Entry, Header
+from swarmfill.outer.offers import Work
 from swarmfill.torch import StreamingDiLoCo
-from swarmfill.torch.schemes.streaming.offers import Work
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.synced import Synced
 from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme
@@ -65,11 +65,11 @@ def test_a_verdict_that_lands_during_a_merge_drops_no_batch_of_the_next_lease(co
         return outcome
 
     def shift_until_the_verdict(shifts):
-        thread = slow._sync_thread
-        if spiked.is_set() and thread._step == slow._step and not raced.is_set():
+        box = slow._sync_thread._box
+        if spiked.is_set() and box.position == slow._books.position and not raced.is_set():
             merging.set()
-            wait_for(lambda: thread._news.held or not thread._staged)
-            if thread._news.held:
+            wait_for(lambda: box.news.held or not box.staged)
+            if box.news.held:
                 raced.set()
         shift(shifts)
 

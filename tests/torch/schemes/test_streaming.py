@@ -9,7 +9,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import psutil
@@ -23,6 +23,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.ops import metrics, wire
 from swarmfill.outer import last_word, progress
 from swarmfill.outer.header import Header
+from swarmfill.outer.outbox import News, Outbox
 from swarmfill.outer.passes import Passes
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.local import inner
@@ -499,15 +500,15 @@ def test_a_worker_that_left_without_the_syncs_that_were_due_says_so(configs, mon
 
 def test_a_joins_report_covers_the_adapters_own_work(configs, monkeypatch):
     founder, joiner = (Trainer(sampler=swarmfill.Sampler(100)) for _ in range(2))
-    waits_s, collect = [], sync_thread.StreamingSyncThread.collect
+    waits_s, collect = [], Outbox.collect
 
     def slowly(self):
-        waits_s.append(self._core.report.join_s + 0.2)
+        waits_s.append(joiner.replica._core.report.join_s + 0.2)
         time.sleep(0.2)
         return collect(self)
 
     with founder.replica.found(configs[0]):
-        monkeypatch.setattr(sync_thread.StreamingSyncThread, "collect", slowly)
+        monkeypatch.setattr(Outbox, "collect", slowly)
         with joiner.replica.join(configs[1]) as worker:
             assert worker.report.join_s >= waits_s[0]
 
@@ -651,9 +652,9 @@ def test_a_reload_does_not_take_the_step_back(configs):
     trainer = Trainer(overlap=3)
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 8)
-        behind = sync_thread.News(syncs=5, reloaded=True)
-        trainer.replica._merge(SimpleNamespace(collect=lambda: behind, lease=None, share=(0, 1)))
-        assert worker.step == 8
+        with mock.patch.object(Outbox, "collect", return_value=News(syncs=5, reloaded=True)):
+            trainer.replica._books.merge()
+        assert trainer.replica._books.step == 8
 
 
 def step_of(step, headers, rows=b""):
@@ -694,7 +695,7 @@ def work_on_the_device(config):
     for each in [
         (Rule, "apply"),
         (replica._live, "read"),
-        (sync_thread.StreamingSyncThread, "stage"),
+        (Outbox, "stage"),
     ]:
         watch(*each)
     watch(sync_thread.StreamingSyncThread, "applied")

@@ -7,9 +7,9 @@ import pytest
 import torch
 
 import swarmfill
+from swarmfill.outer.offers import Offers
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.streaming import early
-from swarmfill.torch.schemes.streaming.offers import Offers
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.schemes.streaming import PATIENCE_S, shares_of, wait_for
@@ -124,7 +124,7 @@ def test_a_sync_that_waits_holds_its_offer_and_no_copy_of_its_part(configs, monk
     synced.apply = apply_late
     synced.new_copy = lambda *given: copies.append(new_copy(*given)) or copies[-1]
     with trainer.replica.found(configs[0]) as worker:
-        staged = trainer.replica._sync_thread._staged
+        staged = trainer.replica._sync_thread._box.staged
         for _ in range(12):
             trainer.step(worker, 0)
             assert stalled.wait(PATIENCE_S)

@@ -13,12 +13,14 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
+import torch
+
 from swarmfill import shortage
 from swarmfill.group.events import Contribute
+from swarmfill.outer.offers import Offers, Staged
 from swarmfill.outer.packing import Packer
 from swarmfill.outer.passes import Rows
 from swarmfill.torch.device import devices
-from swarmfill.torch.schemes.streaming.offers import Offers, Staged
 from swarmfill.worker import api
 
 log = logging.getLogger(__name__)
@@ -45,9 +47,9 @@ class EarlyOffers:
     def __init__(
         self,
         core: api.Worker,
-        offers: Offers,
+        offers: Offers[torch.Tensor],
         changed: threading.Condition,
-        staged: Mapping[int, Staged],
+        staged: Mapping[int, Staged[torch.Tensor]],
         due_at: Callable[[int], float],
     ) -> None:
         self._core, self._offers = core, offers

@@ -19,17 +19,20 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
-from swarmfill.data import batch_notes, resuming
+from swarmfill.data import resuming
 from swarmfill.data.leases import Lease
-from swarmfill.data.lending import Report
 from swarmfill.data.parts import Cut
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.net import forks
+from swarmfill.outer import books, buffers
+from swarmfill.outer.books import Books, Model
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.excuses import Excuses
 from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
+from swarmfill.outer.offers import Copy, Work
+from swarmfill.outer.outbox import News
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Memory
@@ -46,10 +49,9 @@ from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
 from swarmfill.torch.schemes.streaming.landing import Landing
-from swarmfill.torch.schemes.streaming.offers import Staged, Work
 from swarmfill.torch.schemes.streaming.recut import Recut, trained_settings
 from swarmfill.torch.schemes.streaming.rule import Rule
-from swarmfill.torch.schemes.streaming.sync_thread import News, StreamingSyncThread
+from swarmfill.torch.schemes.streaming.sync_thread import StreamingSyncThread
 from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
@@ -65,8 +67,6 @@ T = TypeVar("T")
 
 _PRECISIONS = (torch.bfloat16, torch.float32)
 _NOTABLE_WAIT_S = 10.0
-_ABSENT_S = 5.0
-"""How long a drain waits for a member that misses the sums."""
 
 
 class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
@@ -179,18 +179,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
-        self._group_is_idle = self._fell_short = self._was_spoiled = False
+        self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
-        self._headers: Mapping[str, Header] = {}
-        self._drained_at = math.inf
-        """Since when every worker that was heard has had nothing left to send."""
-        self._syncs = self._commits = self._trained_to = 0
-        self._idle_steps = 0
-        """How many of the commits in `_step` came while nobody trained. They are no steps."""
-        self._shown = 0
-        """The program's step. While this trainer has no batch, it moves only with the others'."""
+        self._books: Books[torch.Tensor]
+        """Of the latest worker."""
         self._waited_s = self._round_began = 0.0
-        self._work, self._excuses = [Work()] * schedule.parts, Excuses()
+        self._excuses = Excuses()
         self._copied: set[int] = set()
         """The parts that have been copied into the model, and not checked since."""
         self._late: dict[int, torch.Tensor | None] = {}
@@ -234,7 +228,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return super()._join(config, on_progress)
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
-        require_room(self.update_bytes(), self._synced.room_bytes(founds=how is api.found))
+        require_room(self.update_bytes(), self._synced.room_bytes(founds=how is api.found_now))
         with self._landing.entering():
             return super()._enter(how, config, **options)
 
@@ -251,10 +245,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             sizes = sizes or {name: param.numel() for name, param in self._inner.params.items()}
             resuming.cut_anew(self.sampler.state, Cut(parts, sizes))
 
-    def _report(self) -> Report:
-        """The rest of a note is for the header's entries."""
-        return self._borrower.report(batch_notes.LONGEST_BYTES)
-
     def _take_shift(self) -> None:
         self._schedule.shift = self._synced.shift
 
@@ -266,13 +256,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             restoring.log_replaced(name, saved.pop(name), "the default")
             del synced.outer[name]
         synced.outer |= saved | self._named
-        shift = synced.shift - synced.idle_steps
-        before = Schedule(int(settings["inner_steps"]), int(settings["parts"]), 0, shift)
-        synced_to = before.step_after(synced.syncs)  # The syncs go on after the data's end.
-        inner_step = synced.stopped_at or min(synced_to, synced.trained_to or synced_to)
-        synced.shift += inner_step - self._schedule.step_after(synced.syncs)
-        synced.trained_to, synced.idle_steps, synced.stopped_at = inner_step, 0, 0
-        self._take_shift()
+        before = Schedule(int(settings["inner_steps"]), int(settings["parts"]), 0)
+        books.reschedule(synced, before, self._schedule)
         synced.memory = synced.memory.scaled(
             top_code(int(settings["bits"])) / top_code(synced.bits)
         )
@@ -356,21 +341,16 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
-        thread, inner = self._sync_thread, self._inner
+        thread, inner, batch = self._sync_thread, self._inner, self._borrower.in_hand
         assert thread
-        if thread.lease and not self._borrower.holds(thread.lease):
-            return self._finish_step(thread, Header(), used=False)  # The batch is now another's.
+        if self._books.has_lost_lease():
+            return self._finish_step(thread, Header(), used=False)
         idle = all(param.grad is None for param in inner.stepped.values())
-        batch = self._borrower.in_hand
-        carried = batch.mask if batch else 0
         if self._synced.is_untrained:
             self._begin_training()
-        if used := self._step_inner(core, loss, self._group_is_idle):
-            excuse = self._excuses.of_step(batch, inner.gradient_norm())
-            step = Work(1, weight, int(inner.had_gradient()), excuse)
-            for part, work in enumerate(self._work):
-                self._work[part] = work if carried >> part & 1 else work.plus(step)
-        self._trained_to = self.step_of(core) + 1
+        used = self._step_inner(core, loss, self._books.group_is_idle)
+        work = Work(1, weight, int(inner.had_gradient())) if used else None
+        self._books.trained(batch, work, inner.gradient_norm())
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
         return self._finish_step(thread, header, used)
 
@@ -379,27 +359,15 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._sync_thread.await_repair()
         if self.sampler and self._borrower.holds(Lease()):
             self._sync_thread.await_lease()
-            news = self._merge(self._sync_thread)
+            news = self._noted(self._books.merge())
             self._resume(self._sync_thread)
             return Commit(self.step_of(core), False, (), news.reloaded)
-        resting = not self._borrower.step()
-        # After the end they count again, or a loop that goes by steps would never end.
-        header = Header(rests=resting and not self._finished)
+        header, resting = self._books.sat_out()
         return self._finish_step(self._sync_thread, header, False, resting)
 
-    def step_of(self, core: api.Worker) -> int:
-        return self._step if self.gave_up else self._shown
-
     def _drain_step(self, thread: StreamingSyncThread) -> tuple[Commit, bool]:
-        """A busy trainer's unsent work is waited for, unless a sampler will deal it again."""
         commit = self._finish_step(thread, Header(draining=True), False, resting=True)
-        headers, now = self._headers.values(), time.monotonic()
-        working = [each for each in headers if not each.hung or (each.pending and not self.sampler)]
-        if not working or any(each.pending or not each.draining for each in working):
-            self._drained_at = math.inf
-            return commit, False
-        self._drained_at = min(self._drained_at, now)
-        return commit, len(self._headers) >= self._core.size or now > self._drained_at + _ABSENT_S
+        return commit, self._books.is_drained(time.monotonic(), self._core.size)
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -421,25 +389,27 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._wind(self._group_steps())
 
     def _new_sync_thread(self, core: api.Worker) -> StreamingSyncThread:
-        dealer, self._synced.trainer = self._dealer, core.name
-        self._synced.is_untrained = core.report is not None
-        self._synced.meet()
-        return StreamingSyncThread(
-            *(core, self.state.complete, self._synced, self._schedule),
-            lambda: dealer.hand(core.name) if dealer else None,
+        synced, inner = self._synced, self._inner
+        synced.trainer, synced.is_untrained = core.name, core.report is not None
+        synced.meet()
+        thread = StreamingSyncThread(core, self.state.complete, synced, self._schedule)
+        model = Model(
+            *(self._copy, self._take_syncs, self._restart, self._take_any_load),
+            *(inner.reset, inner.reset_if_spoiled, self._is_ruined),
         )
+        self._books = Books(synced, self._schedule, self._borrower, self._excuses, model, thread)
+        return thread
 
     def _begin(self, thread: StreamingSyncThread) -> None:
         """A joiner does not wait for its lease here, but when it first finds no batch."""
-        self._step = self._trained_to = self._idle_steps = self._shown = 0
         if self._core.report is None:
             thread.await_lease()
-        self._merge(thread)
+        self._noted(self._books.merge())
         while self._synced.seals.damaged:
             # A replayed sync has found a flipped bit, which the model may hold too.
             if not thread.await_sound():
                 raise GaveUp
-            self._merge(thread)
+            self._noted(self._books.merge())
         self._round_began = time.monotonic()
         self._resume(thread)
 
@@ -447,47 +417,28 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self, thread: StreamingSyncThread, header: Header, used: bool, resting: bool = False
     ) -> Commit:
         self._inner.zero_grad()
-        self._step, self._commits = self._step + 1, self._commits + 1
-        self._shown += not (header.rests or header.draining)
-        if ends_round := self._commits % self._schedule.inner_steps == 0:
+        if self._books.count(header, resting):
             self._report_waits()
-        if (ends_round and not resting) or header.spoiled:
-            self._mend(thread, not header.spoiled)
         self.state.keep_seeded()
-        before = self._merge(thread, header)
-        pending, report = any(work.steps for work in self._work), self._report()
-        if self.sampler and not (header.draining or self._finished):
-            self._trained_to = self._shown  # It never goes back, so the others must stop there too.
-        # The group's step goes by its syncs, which this trainer's idle commits are ahead of.
-        synced = self._schedule.step_after(self._syncs) - (self._shown if header.rests else 0)
-        idle_steps = min(self._idle_steps, synced)
-        header = header._replace(trained_to=self._trained_to, idle_steps=idle_steps)
-        thread.tell(header._replace(pending=pending, report=report), resting, self._work)
-        if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
-            self._stage(thread)
-        waited_s = thread.reach(self._step)
+        before = self._noted(self._books.send(header, resting))
+        waited_s = thread.reach(self._books.position)
         thread.await_lease()
         self._waited_s += 0.0 if resting else waited_s
-        thread.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
-        after = self._merge(thread, header)
+        thread.resume(self._books.position)  # A trainer can hang in the merge, as on another rank.
+        after = self._noted(self._books.merge(header))
         self._resume(thread)
         last = after.last or before.last
         contributors = last.contributors if last else ()
         reloaded = before.reloaded or after.reloaded  # A reload can also end inside `save`.
         return Commit(self.step_of(self._core), used and not reloaded, contributors, reloaded)
 
-    def _mend(self, thread: StreamingSyncThread, finite: bool) -> None:
-        """Starts again from the group's weights if the local training is no longer finite.
-
-        Each offer has checked its own part, so the whole model is read only on suspicion.
-        """
-        suspect, self._was_spoiled = self._was_spoiled or not finite, False
-        if self._inner.reset_if_spoiled(suspect):
-            thread.give_up_lease(ruined=True)
-            self._start_again(thread)
-            self._inner.reset()
-        elif finite:
-            self._inner.keep_scale()
+    def _noted(self, news: News[torch.Tensor]) -> News[torch.Tensor]:
+        """Keeps what the program can ask for."""
+        assert self._sync_thread
+        self.loss = news.last.loss if news.last else self.loss
+        self._step, self._finished = self._books.step, self._books.finished
+        self._share = self._sync_thread.share
+        return news
 
     def _report_waits(self) -> None:
         now = time.monotonic()
@@ -499,67 +450,32 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             )
         self._waited_s, self._round_began = 0.0, now
 
-    def _stage(self, thread: StreamingSyncThread) -> None:
+    def _is_ruined(self, finite: bool) -> bool:
+        """Each offer has checked its own part, so the whole model is read only on suspicion."""
+        suspect, self._was_spoiled = self._was_spoiled or not finite, False
+        if not (is_ruined := self._inner.reset_if_spoiled(suspect)) and finite:
+            self._inner.keep_scale()
+        return is_ruined
+
+    def _copy(self, sync: int) -> tuple[Copy[torch.Tensor], buffers.Values]:
         while self._copied:  # Damage that the model was given would spoil its offer for any part.
             self._synced.check(self._copied.pop())
-        for sync in thread.wanted(self._step, self._syncs, self._work):
-            part = self._schedule.part(sync)
-            if (work := self._work[part]).steps:
-                copy = self._synced.new_copy(part, self._live.dtype_of(part))
-                self._live.read(part, copy.values)
-                self._synced.meet()
-                moves = self._averaged.offer(self._synced.windows.at(sync), sync)
-                if thread.stage(sync, Staged(copy, work, self._borrower.reached, moves)):
-                    self._work[part] = Work()
+        part = self._schedule.part(sync)
+        copy = self._synced.new_copy(part, self._live.dtype_of(part))
+        self._live.read(part, copy.values)
+        self._synced.meet()
+        return copy, self._averaged.offer(self._synced.windows.at(sync), sync)
 
-    def _merge(self, thread: StreamingSyncThread, header: Header | None = None) -> News:
-        news = thread.collect()
-        schedule = self._schedule
-        if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
-            # The group has gone back, as to the state of a recovery.
-            self._step = self._trained_to = self._idle_steps = self._shown = 0
-        if self._outdated:
+    def _take_any_load(self) -> bool:
+        if was_outdated := self._outdated:
             self._take_load()
-        else:
-            for part, work in news.unsent.items():
-                self._work[part] = self._work[part].plus(work)
-            self._shift(news.shifts)
-            windows = self._synced.windows
-            for sync in range(self._syncs, news.syncs)[-windows.syncs :] if windows.values else ():
-                self._averaged.merge(windows.at(sync), sync)
-        if news.last:
-            self.loss = news.last.loss
-            self._headers = news.last.headers
-            self._group_is_idle = all(header.idle for header in news.last.headers.values())
-        if news.held:
-            self._start_again(thread)
-        if news.renew:
-            self._inner.reset()
-        if lease := news.lease:
-            if not self._borrower.holds(lease) and self._borrower.has_begun:
-                self._start_again(thread)  # The batches of its unsent steps are handed out again.
-                self._inner.reset_if_spoiled()
-            self._borrower.take(lease, anew=news.reloaded)
-        self._syncs, self._share = news.syncs, thread.share
-        self._finished |= news.finished
-        self._step = max(self._step, self._schedule.step_after(news.syncs))
-        self._count_idle_steps(header or Header())
-        return news
+        return was_outdated
 
-    def _count_idle_steps(self, header: Header) -> None:
-        """While nobody trains, the program's step stays at the last that anybody trained."""
-        synced = self._synced
-        last = max(self._shown, synced.trained_to)
-        if header.draining or synced.stopped_at:
-            self._idle_steps = self._step - last
-        elif synced.idle_steps > self._idle_steps:
-            self._idle_steps = min(synced.idle_steps, self._step - self._shown)
-        counted = self._step - self._idle_steps
-        self._shown = min(counted, last) if header.rests else counted
-
-    def _start_again(self, thread: StreamingSyncThread) -> None:
-        thread.cancel(self._report())
-        self._restart()
+    def _take_syncs(self, shifts: Mapping[int, torch.Tensor | None], syncs: range) -> None:
+        self._shift(shifts)
+        windows = self._synced.windows
+        for sync in syncs[-windows.syncs :] if windows.values else ():
+            self._averaged.merge(windows.at(sync), sync)
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
         spare = None
@@ -591,11 +507,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._restart()  # The batches of its unsent steps have been handed out again.
 
     def _resume(self, thread: StreamingSyncThread) -> None:
-        self._wind(self.step_of(self._core))
-        thread.resume(self._step)
+        self._wind(self._step)
+        thread.resume(self._books.position)
 
     def _may_hold_unsent_steps(self) -> bool:
-        if not any(work.steps for work in self._work):
+        if not self._books.has_unsent:
             return False
         copies = (self._synced.weights(part).clone() for part in range(self._schedule.parts))
         return any(self._live.read_changed(*each) for each in enumerate(copies))
@@ -608,16 +524,13 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return list(self._synced.tensors.values())
 
     def _group_steps(self) -> int:
-        synced = self._synced
-        return synced.stopped_at or self._schedule.step_after(synced.syncs) - synced.idle_steps
+        return books.inner_step(self._synced, self._schedule)
 
     def _restart(self) -> None:
         self._averaged.restart()
         spare, written = None, self._landing.take()
         for part in range(self._schedule.parts):
-            if part in written:
-                self._work[part] = Work()
-            else:
+            if part not in written:
                 spare = self._reset(part, spare)
 
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
@@ -630,7 +543,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._live.write(part, spare := synced.take_weights(part, spare))
         else:
             self._live.write(part, synced.weights(part))
-        self._work[part] = Work()
         self._copied.add(part)
         return spare
 

@@ -8,8 +8,6 @@ from __future__ import annotations
 import contextlib
 import math
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -17,6 +15,7 @@ import torch
 from swarmfill import shortage
 from swarmfill.outer import stillness
 from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.offers import Copy, Offer
 from swarmfill.outer.outcome import Sync
 from swarmfill.outer.passes import BLOCK_VALUES, Own, Rows, Step, blocks_in
 from swarmfill.outer.state import OuterState
@@ -28,28 +27,6 @@ from swarmfill.torch.schemes.streaming.rule import Rule
 
 _PIECE_VALUES = 1 << 17
 _SPARE_COPIES = 2
-
-
-class Copy(NamedTuple):
-    """A copy of one part's live weights."""
-
-    values: torch.Tensor
-    spare: torch.Tensor
-    """Their memory, as float32."""
-
-
-@dataclass
-class Offer:
-    sync: int
-    rows: Rows
-    size: float
-    """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
-    still: int
-    """See `Entry.still`."""
-    base: torch.Tensor | None
-    """On a device, the weights that it stands for. On the host they follow from the rows."""
-    shift: torch.Tensor | None = None
-    """Once the offer has counted, what to add to the live weights. It takes `base`'s memory."""
 
 
 class Synced(OuterState):
@@ -89,7 +66,7 @@ class Synced(OuterState):
         """The trainer has joined and taken no step, so its live weights hold nothing to keep."""
         self.dropped: Collection[int] = ()
         """The syncs at which a trainer with no sampler drops its work, if it misses them."""
-        self._offers: dict[int, Offer] = {}
+        self._offers: dict[int, Offer[torch.Tensor]] = {}
         """By sync, this worker's latest."""
         self.syncs_in_step = 1
         self._spares: list[torch.Tensor] = []
@@ -155,7 +132,7 @@ class Synced(OuterState):
             device.meet()
         devices.finish(self._devices)
 
-    def new_copy(self, part: int, dtype: torch.dtype) -> Copy:
+    def new_copy(self, part: int, dtype: torch.dtype) -> Copy[torch.Tensor]:
         """Where to copy the part's live weights, which `dtype` holds exactly."""
         spare = self._take_spare(part)
         return Copy(
@@ -213,7 +190,7 @@ class Synced(OuterState):
 
     # The threads that sync.
 
-    def offer(self, sync: int, copy: Copy) -> Offer | None:
+    def offer(self, sync: int, copy: Copy[torch.Tensor]) -> Offer[torch.Tensor] | None:
         """Makes this sync's offer, which uses up the copy. None if the part is damaged."""
         with self.lock:
             offer = self._offer(sync, copy.values)
@@ -221,7 +198,7 @@ class Synced(OuterState):
             self.give_back(copy.spare)
         return offer
 
-    def _offer(self, sync: int, copy: torch.Tensor) -> Offer | None:
+    def _offer(self, sync: int, copy: torch.Tensor) -> Offer[torch.Tensor] | None:
         part = self.part(sync)
         weights, padding = self.weights(part), self.padding[part]
         self._add_rounding(part, copy, weights, 1)
@@ -282,7 +259,7 @@ class Synced(OuterState):
         if offer and sound:
             offer.shift = shift
 
-    def _step_on_device(self, part: int, step: Step, offer: Offer | None) -> bool:
+    def _step_on_device(self, part: int, step: Step, offer: Offer[torch.Tensor] | None) -> bool:
         name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
         total = outer.quantizer.rows_of(step.total, self.rows).to(self.device)
         sound, (weights, momentum) = self.seals.check(name), self.tensors[name]

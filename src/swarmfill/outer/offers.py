@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -14,8 +15,11 @@ from swarmfill.outer.header import Entry
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, History, Offered
+from swarmfill.outer.state import OuterState
 from swarmfill.outer.weighing import weight_of_offer
-from swarmfill.torch.schemes.streaming.synced import Copy, Offer, Synced
+
+T = TypeVar("T")
+"""A tensor."""
 
 
 class Work(NamedTuple):
@@ -32,18 +36,40 @@ class Work(NamedTuple):
         return Work(*sums, self.excuse.plus(other.excuse))
 
 
+class Copy(NamedTuple, Generic[T]):
+    """A copy of one part's live weights."""
+
+    values: T
+    spare: T
+    """Their memory, as float32."""
+
+
 @dataclass
-class Staged:
+class Offer(Generic[T]):
+    sync: int
+    rows: Rows
+    size: float
+    """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
+    still: int
+    """See `Entry.still`."""
+    base: T | None
+    """On a device, the weights that it stands for. On the host they follow from the rows."""
+    shift: T | None = None
+    """Once the offer has counted, what to add to the live weights. It takes `base`'s memory."""
+
+
+@dataclass
+class Staged(Generic[T]):
     """A copy of one part's live weights, which waits for its sync."""
 
-    copy: Copy | None
+    copy: Copy[T] | None
     """None once its offer has been made."""
     work: Work
     reached: int
     """How many batches of the lease the trainer had been through."""
     moves: buffers.Values
     """How far the buffers in this sync's window have moved."""
-    offer: Offer | None = None
+    offer: Offer[T] | None = None
     clipped_to: float = 0.0
 
     @property
@@ -56,18 +82,23 @@ class Staged:
         return bool(self.offer and not math.isfinite(self.offer.size))
 
 
-class Offers:
-    """Makes one worker's offers, on one thread at a time. `dealt` says that there is a sampler."""
+class Offers(Generic[T]):
+    """Makes one worker's offers, on one thread at a time."""
 
     def __init__(
-        self, name: str, synced: Synced, schedule: Schedule, history: History, dealt: bool
+        self,
+        name: str,
+        synced: OuterState,
+        quantize: Callable[[int, Copy[T]], Offer[T] | None],
+        schedule: Schedule,
+        history: History,
     ) -> None:
-        self._name, self._synced, self._schedule = name, synced, schedule
-        self._history, self._dealt = history, dealt
+        self._name, self._synced, self._quantize = name, synced, quantize
+        self._schedule, self._history, self._dealt = schedule, history, synced.dealer is not None
         self.are_plain = True
         """No offer has been clipped, muted or held back since this was last set."""
 
-    def forecast(self, sync: int, staged: Staged) -> tuple[Rows | None, float]:
+    def forecast(self, sync: int, staged: Staged[T]) -> tuple[Rows | None, float]:
         """The rows and weight that `make` will give if the offers stay plain."""
         offer, synced = self.encode(sync, staged), self._synced
         if not (offer and self.are_plain) or staged.spoiled:
@@ -75,7 +106,7 @@ class Offers:
         buffers.write_rows(synced.buffer_rows(offer.rows, sync), staged.moves, synced.bits)
         return offer.rows, self._weight(staged.work)
 
-    def make(self, sync: int, staged: Staged | None) -> tuple[Entry, Rows | None]:
+    def make(self, sync: int, staged: Staged[T] | None) -> tuple[Entry, Rows | None]:
         """Returns the header's entry for that sync, and the rows to send for it, if any."""
         part, memory = self._schedule.part(sync), self._synced.memory
         offer = self.encode(sync, staged) if staged else None
@@ -96,16 +127,16 @@ class Offers:
         is_held = self._synced.memory.holds(self._name, self._history.life)
         return self._weight(work) if work.moves and not is_held else 0.0
 
-    def encode(self, sync: int, staged: Staged) -> Offer | None:
+    def encode(self, sync: int, staged: Staged[T]) -> Offer[T] | None:
         """An offer is made once, and sent until its sync has happened.
 
         None while any part is damaged, since the model may have been trained with that.
         """
         if staged.copy:
-            staged.offer, staged.copy = self._synced.offer(sync, staged.copy), None
+            staged.offer, staged.copy = self._quantize(sync, staged.copy), None
         return None if self._synced.seals.damaged else staged.offer
 
-    def _finish_rows(self, staged: Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
+    def _finish_rows(self, staged: Staged[T], offer: Offer[T], claim: Claim, held: bool) -> Claim:
         """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""
         synced, name = self._synced, self._name
         limit = synced.memory.limit(name, claim.life, self._schedule.part(offer.sync))

@@ -1,0 +1,128 @@
+"""The streaming trainer's books, played from seeds and in the cases that those have found."""
+
+import inspect
+import logging
+import math
+import textwrap
+
+import pytest
+
+from swarmfill import Sampler
+from swarmfill.data import parts, resuming
+from swarmfill.outer import books
+from swarmfill.outer.books import Books
+from swarmfill.outer.outbox import Outbox
+from tests.outer.lockstep import Lockstep
+from tests.outer.stories import WILD, Story
+
+
+@pytest.fixture(autouse=True)
+def quiet(caplog):
+    caplog.set_level(logging.ERROR, "swarmfill")
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_each_sample_reaches_each_weight_once(seed):
+    Story(seed).play()
+
+
+FAULTS = {
+    "a reload keeps its lease": (Outbox.reloaded, "self.give_up_lease()", "pass"),
+    "a new life keeps its lease": (Outbox.__init__, "self.give_up_lease()", "pass"),
+    "copies outlast their lease": (Outbox.draft, "sends and self.is_leased", "sends"),
+    "a restart keeps its copies": (Outbox.cancel, "self.staged.clear()", "pass"),
+    "a copy lacks its last shift": (Outbox.open_syncs, "collected +", "1 + collected +"),
+    "a late copy's work is forgotten": (Outbox._pass_on, "elif staged:", "elif False:"),
+    "a lost lease's steps are kept": (Books.merge, "borrower.has_begun", "False"),
+    "a part is taken to have a batch": (Books.trained, "carried >> part & 1", "carried"),
+    "a step skips too far": (Books._follow_group, "_idle_steps, last)", "_idle_steps, 1 << 30)"),
+    "a drain waits for no work": (Books.is_drained, "each.pending or ", ""),
+    "a batch reaches a part twice": (parts.reached, "if mask >> part & 1", "if False"),
+    "new parts are taken for the old": (resuming.cut_anew, "texts[0] == text", "True"),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_the_stories_catch_a_planted_fault(fault, monkeypatch):
+    """They are the seeds that pass above."""
+    function, old, new = FAULTS[fault]
+    source, found = textwrap.dedent(inspect.getsource(function)), {}
+    assert source.count(old) == 1
+    exec("from __future__ import annotations\n" + source.replace(old, new), {}, found)
+    monkeypatch.setattr(function, "__code__", found[function.__name__].__code__)
+    with pytest.raises(AssertionError, match=r"twice|takes back|is lost|lost work|step|never ends"):
+        for seed in range(100):
+            Story(seed).play()
+
+
+def run_to_the_end(group):
+    while not all(each.books.finished for each in group.players.values()):
+        assert group.step < 3000, "the run never ends"
+        group.sync()
+
+
+@pytest.mark.parametrize("wakes_at", range(10, 20))
+@pytest.mark.parametrize("stride", [2, 3])
+def test_a_worker_that_pauses_near_the_end_has_the_others_last_step(wakes_at, stride):
+    group = Lockstep(Sampler(20), "ab", stride=stride)
+    while group.step < wakes_at:
+        group.sync(paused="b" if group.step >= 3 else "")
+    run_to_the_end(group)
+    first, second = (each.books.step for each in group.players.values())
+    assert first == second == books.inner_step(group.state, group.state.schedule)
+
+
+def test_a_handover_before_the_first_step_adds_none():
+    group = Lockstep(None, "a")
+    group.drains = group.step + 1
+    group.sync(paused="a")
+    while not group.is_drained:
+        group.sync()
+    assert group.state.syncs and books.inner_step(group.state, group.state.schedule) == 0
+
+
+def test_work_is_pending_while_it_is_on_its_way_back_from_a_missed_sync():
+    group = Lockstep(None, "ab", parts=1, stride=4)
+    group.sync(paused="ab")
+    late = group.players["b"]
+    group.sync(left_out="b")
+    late.box.tell(late.box.header._replace(pending=False), True, late.books.unsent)
+    late.books.merge()
+    assert late.books.has_unsent and late.box.draft(1, True, False)[0].pending
+
+
+def test_a_drain_that_was_called_off_does_not_end_the_next():
+    group = Lockstep(None, "a", parts=2, stride=4)
+    group.sync()
+    group.drains, player = group.step, group.players["a"]
+    while not group.is_drained:
+        group.sync()
+    group.drains, group.is_drained, step = 0, False, player.books.step
+    while player.books.step == step or player.waits:
+        next(player.trainer)
+    group.drains = group.step
+    while not group.is_drained:
+        group.sync()
+    assert not player.trained & ~group.in_every_weight()
+
+
+def test_a_batch_that_ruins_the_weights_at_a_rounds_end_is_blamed():
+    group = Lockstep(Sampler(8), "a", parts=1, overlap=0)
+    group.step_size = lambda _, batch: math.inf if (0, 3) in batch else 1
+    run_to_the_end(group)
+    assert (group.lacking(1), group.sampler.skipped) == ({(0, 3)}, 1)
+
+
+def test_a_bad_batch_is_given_up_although_the_only_other_worker_is_held():
+    group = Lockstep(Sampler(60, shuffle=False), "ab")
+    group.step_size = lambda each, batch: None if (0, 59) in batch else WILD ** (each.name == "b")
+    run_to_the_end(group)
+    assert (group.lacking(1), group.sampler.skipped) == ({(0, 59)}, 1)
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_a_rare_sample_counts_although_its_batch_has_failed_once(names):
+    group, sizes = Lockstep(Sampler(90, shuffle=False), names), iter([None])
+    group.step_size = lambda _, batch: next(sizes, WILD) if (0, 50) in batch else 1
+    run_to_the_end(group)
+    assert not group.lacking(1)
