@@ -17,7 +17,7 @@ reasons for a file. Its methods are events, and it answers with actions: set asi
 | Fields of `Engine` | 53 | 28 |
 | Lines of `engine.py` | 906 | 433 |
 | Files of the adapters that use the core's private members | 12 | 0 |
-| Lines of all the files concerned | 1,739 | 2,461 |
+| Lines of all the files concerned | 1,739 | 2,471 |
 
 The five were `Engine`, `Rescue`, `Backup`, `handover.save` and the simulator's worker. The code grew, by the actions' types and by the constructors and imports of
 more files. The aim was fewer places that decide, and not fewer lines.
@@ -57,8 +57,8 @@ in under a second. To write the rules down in one place, and that table beside t
 - [A repair could put a later state back as an earlier step](bugs/late-copy-is-put-back-as-an-earlier-step.md). The simulator's imitation had hidden this.
 - [`sys.exit(0)` deleted the file of a step that had reached nobody](bugs/good-exit-deletes-the-heirs-file.md).
 
-To test the tests, each branch of the rules was switched off in turn, and each term of a condition dropped. The pure tests first caught 109 of those 143 changes, and
-more tests were written for the others.
+To test the tests, each branch of the rules was switched off in turn, and each term of a condition dropped. The pure tests first caught 109 of those 143 changes.
+With more tests they catch 148 of the present 165.
 
 **In the simulator,** each worker has the same keeper. The imitation became a check: a refused repair must leave the very bytes that it began with. A worker that fails
 with the only verified copy must also leave a file. That check first failed in 2 of 200 seeds, both for a newcomer whose `join` had not yet returned. A failed join is
