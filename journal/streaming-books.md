@@ -32,7 +32,8 @@ A seed chooses the schedule, the speeds, how early parts are staged, and how man
 Samples are unreadable, outsized or not finite. The run is recovered, founded again, restored from an older state or handed over, also to other `parts` and batch sizes. Some runs have no sampler. The checks are these:
 
 - No weight ever has a sample twice, and no offer takes one back.
-- The run ends. Every sample is then in every weight, but for as many as the sampler has counted as skipped or owed. Without a sample that is not finite, only unreadable ones are skipped.
+- The run ends. Every sample is then in every weight, but for as many as the sampler has counted as skipped or owed. An epoch is as whole when it ends.
+- Without a sample that is not finite, only those are skipped that cannot be read, have failed three times, or were blamed for deaths.
 - A step never goes back, but in a reload or at the end. Somebody had a batch for every step, and all workers end at the group's.
 - After a drain, the next run neither repeats nor skips a step. Without a sampler, no drained worker's work is missing.
 
@@ -44,7 +45,7 @@ The rules were first moved as they were. In 1,000 seeds, no sample counted twice
 
 | fault | effect |
 | --- | --- |
-| [A drain ended with work unsent](bugs/drain-ends-with-work-unsent.md), in two ways | Lost steps, without a sampler |
+| [A drain ended with work unsent](bugs/drain-ends-with-work-unsent.md), in three ways | Lost steps, without a sampler |
 | [A rare sample whose batch had once failed](bugs/rare-sample-that-failed-holds-everybody.md) | Every worker was held back for good. |
 | [A bad batch beside a held worker](bugs/bad-batch-waits-for-a-held-witness.md) | The epoch never ended. |
 | [A ruinous batch at a round's end](bugs/ruinous-batch-is-never-reported.md) | The same |
@@ -53,7 +54,8 @@ The rules were first moved as they were. In 1,000 seeds, no sample counted twice
 
 Three failures were the stories' own. A worker trained before its dead namesake had been removed, a drain began before its record had been applied, and a slow trainer never staged ahead. The product allows none of those.
 
-With these faults mended, 2,000 seeds passed.
+The drain's third fault came from 10,000 further seeds, of which five others failed on the stories' own mistakes. One let a worker call a drain done before it had heard of it.
+Four required that no sample be skipped or owed which the sampler may rightly blame, such as one on which three planted failures had fallen.
 
 ## Planted faults
 
@@ -62,5 +64,5 @@ With these faults mended, 2,000 seeds passed.
 | planted | why it passes |
 | --- | --- |
 | `cancel` keeps the lease, a held trainer stages on, or it keeps its steps | With a sampler, the group ends a held worker's lease, which also starts it again. Without one, the stories do not check that such work is dropped. |
-| `cancel` keeps its shifts | It needs a sync to count between one merge and its restart. |
-| The last step is the worker's own | It needs a worker that is ahead of all others on a lease that has ended. |
+| `cancel` keeps its shifts | It needs a sync to count just before a restart. A scripted test stages that. |
+| The last step is the worker's own | It needs a worker that is ahead of all others on a lease that has ended. A scripted test stages that too. |

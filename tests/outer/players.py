@@ -61,7 +61,8 @@ class Player:
                 yield
             if self._drains:
                 yield from self._finish(Header(draining=True), resting=True)
-                self.group.is_drained |= books.is_drained(self.group.now, len(self.group.ranks))
+                is_drained = books.is_drained(self.group.now, len(self.group.ranks))
+                self.group.is_drained |= is_drained and self._drains
             elif sampler and self.borrower.holds(Lease()):
                 yield from self._wait(lambda: not self.box.lacks_lease)
                 self._merged(books.merge())

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from unittest import mock
 
 from swarmfill import Sampler
+from swarmfill.data.quarantine import MAX_FAULTS
 from swarmfill.group.events import IN_ORDER
 from swarmfill.outer import books, dealer
 from swarmfill.outer.schedule import Schedule
@@ -45,7 +46,7 @@ class Story(Group):
 
     def __init__(self, seed):
         self.dice = dice = random.Random(seed)
-        self.seed, self.seen = seed, collections.Counter()
+        self.seed, self.seen, self.failures = seed, collections.Counter(), collections.Counter()
         self.length, self.epochs = dice.randint(10, 120), dice.randint(1, 2)
         self.size, self.deals = dice.randint(1, 4), dice.random() < 0.85
         super().__init__(self._schedule(), self._sampler(), {"a": 5, "b": 7})
@@ -185,7 +186,10 @@ class Story(Group):
         sound = (p for p in awake if not (p.is_behind or self.fates[p].must_reload))
         arriving = [each.name for each in sound if each.name not in self.ranks]
         left_out = [name for name in sorted(names) if self.is_stormy and dice.random() < 0.02]
+        epoch = self.deals and self.state.sampler.epoch
         outcome = self.decide(ready, going, arriving, left_out)
+        if self.deals:
+            self._check_epoch(epoch)
         self.going = {name: said for name, said in self.going.items() if name not in going}
         self.dying = []
         self.room = dice.choice([1, 1, dice.randint(1, 4)])
@@ -211,6 +215,7 @@ class Story(Group):
     def step_size(self, player, batch):
         fate, indices = self.fates[player], {index for _, index in batch if self.deals}
         size, fate.next_step = fate.next_step, 1
+        self.failures.update(indices if size is None else ())
         if size is None or self.spoiling in indices:
             return None
         if self.ruining in indices:
@@ -295,11 +300,20 @@ class Story(Group):
                     assert player.books.step <= step, "the next run repeats steps"
         assert step <= self.furthest, "the next run skips steps"
 
+    def _check_epoch(self, before):
+        sampler = self.state.sampler
+        assert sampler.epoch >= before, "the epoch went back"
+        if sampler.epoch > before and not sampler.owed:
+            assert len(self.lacking(sampler.epoch)) <= sampler.skipped, "a sample is lost or late"
+
     def _check_end(self):
         sampler, lacking = self.state.sampler, self.lacking(self.epochs)
         assert len(lacking) == sampler.skipped + sampler.owed, "a sample is lost"
+        self.seen["blamed for deaths"] = bool(sampler.state["fatal"])
         if self.spoiling == self.ruining == -1:  # A bad sample may take its batch along.
-            assert sampler.skipped == sum(at == self.unread for _, at in lacking), "a needless skip"
+            thrice = (index for index, count in self.failures.items() if count >= MAX_FAULTS)
+            blamed = {self.unread, *sampler.state["fatal"], *thrice}
+            assert sampler.skipped <= sum(at in blamed for _, at in lacking), "a needless skip"
         last_steps = {each.books.step for each in self.fates}
         assert last_steps == {books.inner_step(self.state, self.state.schedule)}, "other last steps"
 

@@ -11,9 +11,11 @@ from swarmfill import Sampler
 from swarmfill.data import parts, resuming
 from swarmfill.outer import books
 from swarmfill.outer.books import Books
+from swarmfill.outer.header import Header
 from swarmfill.outer.outbox import Outbox
 from tests.outer.lockstep import Lockstep
 from tests.outer.stories import WILD, Story
+from tests.outer.tallies import NANS
 
 
 @pytest.fixture(autouse=True)
@@ -72,6 +74,26 @@ def test_a_worker_that_pauses_near_the_end_has_the_others_last_step(wakes_at, st
     assert first == second == books.inner_step(group.state, group.state.schedule)
 
 
+def test_steps_that_the_group_never_heard_of_are_not_the_last():
+    group = Lockstep(Sampler(8), "a")
+    player = group.players["a"]
+    while not player.box.news.finished:
+        group.sync()
+    player.books.step += 3  # As on a lease that had ended, while its sync thread was behind.
+    player.books.merge()
+    assert player.books.step == 8
+
+
+def test_a_shift_that_arrives_just_before_a_restart_is_not_added_after_it():
+    group = Lockstep(None, "ab")
+    assert group.sync() == {"a", "b"}
+    player = group.players["a"]
+    player.live[:, NANS] = 1
+    player.books.count(Header(spoiled=True), resting=False)
+    player.books.merge()
+    assert (player.live == group.state.weights).all()
+
+
 def test_a_handover_before_the_first_step_adds_none():
     group = Lockstep(None, "a")
     group.drains = group.step + 1
@@ -104,6 +126,16 @@ def test_a_drain_that_was_called_off_does_not_end_the_next():
     while not group.is_drained:
         group.sync()
     assert not player.trained & ~group.in_every_weight()
+
+
+def test_a_departure_does_not_make_up_for_a_worker_that_a_drain_has_not_heard():
+    group = Lockstep(None, "abc")
+    group.sync(paused="bc")
+    group.drains, unheard = group.step, group.players.pop("a")
+    for _ in range(4):
+        group.sync()
+    assert unheard.books.has_unsent and not group.is_drained
+    assert not group.players["b"].books.is_drained(group.now, size=2)
 
 
 def test_a_batch_that_ruins_the_weights_at_a_rounds_end_is_blamed():

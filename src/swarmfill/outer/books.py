@@ -95,7 +95,7 @@ class Books(Generic[T]):
         """By part, the steps that are in the model and in no copy."""
         self.headers: Mapping[str, Header] = {}
         """Those of the last sync."""
-        self.finished = False
+        self._has_heard_all = self.finished = False
         self._drains_from = math.inf
         """The present drain's first sync. Earlier headers may be of one that was called off."""
         self._drained_at = math.inf
@@ -179,7 +179,7 @@ class Books(Generic[T]):
         else:
             self._take_syncs(news)
         if news.last:
-            self.headers = news.last.headers
+            self.headers, self._has_heard_all = news.last.headers, news.last.has_all
         if news.held:
             self._start_again()
         if news.renew:
@@ -209,7 +209,8 @@ class Books(Generic[T]):
             self._drained_at = math.inf
             return False
         self._drained_at = min(self._drained_at, now)
-        return len(self.headers) >= size or now > self._drained_at + _ABSENT_S
+        has_all = self._has_heard_all and len(self.headers) >= size
+        return has_all or now > self._drained_at + _ABSENT_S
 
     def _take_syncs(self, news: News[T]) -> None:
         for part, work in news.unsent.items():

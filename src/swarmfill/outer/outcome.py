@@ -35,6 +35,8 @@ class Outcome(NamedTuple):
     """The screening's memory after this step."""
     finished: bool = False
     """The sampler has nothing left, and every part has carried all that was trained."""
+    has_all: bool = True
+    """Every worker that has a rank after this step sent a header in it."""
 
     @property
     def screenings(self) -> list[Screening]:

@@ -133,7 +133,8 @@ class OuterState:
         finished = bool(self.dealer and self.dealer.deal(update, outcome))
         if finished:
             self.stopped_at = self.trained_to
-        return outcome._replace(finished=finished)
+        has_all = outcome.headers.keys() >= {*staying(update), *update.arrived}
+        return outcome._replace(finished=finished, has_all=has_all)
 
     def state_dict(self) -> dict[str, Any]:
         padding = [
