@@ -156,15 +156,12 @@ def test_a_tied_matrix_counts_as_trained_under_each_of_its_names():
 
 @each_scheme
 def test_the_error_for_one_that_moves_unnamed_tells_how_to_average_it(configs, scheme):
-    built = [build(scheme, averaged_parameters=[]) for _ in range(2)]
-
-    def loop(index, worker):
-        with pytest.raises(swarmfill.SwarmfillError) as caught:
-            train(built[index][0], worker, 10_000, 1 + index)
-        return str(caught.value)
-
-    errors = together(configs, [replica for _, replica in built], loop)
-    assert any("router.balance" in each and "averaged_parameters" in each for each in errors)
+    model, replica = build(scheme, averaged_parameters=[])
+    with (
+        pytest.raises(swarmfill.NotReproducible, match=r"router\.balance.*averaged_parameters"),
+        replica.found(configs[0]) as worker,
+    ):
+        train(model, worker, 10_000)
 
 
 @pytest.mark.parametrize("patterns", [["block.router.weight"], ["count"], "base.weight"], ids=str)

@@ -199,7 +199,7 @@ class LocalTraining(Scheme, Generic[S]):
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         self._peer, self._progress = None, Progress()
-        self.state.entering_with = None if how is api.found else self._read_recipe()
+        self.state.entering_with = None if how is api.found_now else self._read_recipe()
         try:
             peer = super()._enter(how, config, **options)
         finally:
