@@ -52,6 +52,13 @@ class Survivor(NamedTuple):
         """Whether its root counts. Another's may repeat a donor's flipped bit, or a wrong build."""
         return self.proven_member or self.independent
 
+    @property
+    def is_untried(self) -> bool:
+        """Its `apply` has never matched the group's, and has run since its copy last did."""
+        if self.witness or not (self.held and self.lineage):
+            return False
+        return self.lineage.matched < self.held[0] and not self.lineage.idle
+
 
 class Origin(NamedTuple):
     name: str
@@ -173,6 +180,7 @@ def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, byt
     ]
     doubted = bool(finding.stopped) or step in shared or (lone and bool(shared))
     doubted |= lone and any(each.is_suspect for each in holders)
+    doubted |= all(each.is_untried for each in holders)
     if finding.root is not None and not doubted:
         return step, finding.root
     trouble = (
@@ -205,6 +213,8 @@ def _claim(step: int, each: Survivor, root: bytes) -> Claim:
 def _label(each: Survivor, lone: bool) -> str:
     if each.is_suspect and lone:  # Between two programs, either side differs from the other's log.
         return f"{each.name} (may be damaged)"
+    if each.is_untried and lone:
+        return f"{each.name} (its `apply` was never compared)"
     return each.name if each.witness else f"{each.name} (only a copy)"
 
 
