@@ -47,6 +47,29 @@ The rule says which state is right. It cannot say whether a wrong one should be 
 
 `state/parity.py` stays. Between `restore` and `found` a program is free to change anything, so only that finds a flip there. `UndoFlip` stays too, since it now saves a lone worker's last copy.
 
+## Plain values
+
+Between two commits a program may assign any value, so for each flip there is an assignment that leaves the same memory. No check of one worker's own can tell them apart. Two facts narrow that gap:
+
+- No program runs between a gradient and its update, so a value that changes then is damage, like a tensor's.
+- A claim carries the root from before its values changed. If no other worker has the new root and another trainer still has the old one, the worker is repaired. So a pair survives, as it did at 87b1b0e9. Streaming's values have no seal between steps, and its pair stops.
+
+A standby that lacks the only trainer's new value stops with a rescue file. To have it pull again would overwrite the only copy that could show a flip, and to stop the trainer would let a newcomer end the run. The program can say which it is, with a block.
+
+## What a second tester found
+
+A model that had written none of this tried it on real workers. No release had these faults.
+
+| fault | fix |
+| --- | --- |
+| A flip that the next update rounded away stopped the whole group. That worker still called itself changed, so its root, which was everybody's, counted as damaged. The deleted guesses had hidden this. | Such a claim taints no root that a compared and unchanged worker has. |
+| After a block, the state was published without its seal. So `pull` saved half an edit from a lone worker whose block had raised. | The seal outlasts the block. |
+| Under streaming, an evaluation that assigned to `data`, as a safe merge or `model.half()` does, stopped its worker or a pair, even with `undo=True`. The sync thread had followed the tensor to its new memory. | That thread reads the memory that the tensors had at the trainer's last `commit`. |
+| `undo=True` left a replaced Parameter in the model, outside the replicated state. | It puts the old object back. |
+| A joiner that got its rank just after a streaming edit tied with the editor, and both stopped. | Only a sole trainer can make that edit, so every copy without it is outdated. |
+
+Plain `DiLoCo` runs `apply` beside its trainer, so a change of frozen weights in that time was sealed with the update. They now have digests of their own, which are compared after each seal. If one differs, the seal gets hashes that no bytes have in that tensor's place, and the usual rules follow. The true seal cannot be rebuilt, since a block may hold bytes of several tensors. This costs a fourth hash of the frozen weights in each step.
+
 ## The three tools
 
 They needed no exception. Lightning's `WeightAveraging` and the tools' reloads already paused serving and put the same bytes back, and `Replica` already refused any write that raises a tensor's version.
@@ -54,5 +77,4 @@ They needed no exception. Lightning's `WeightAveraging` and the tools' reloads a
 ## What it costs
 
 - A program that wrote through `.data` on every worker, or changed a lone worker's arrays, now stops until it declares that.
-- A flip in a plain value of one of a pair was repaired, and now stops both with rescue files, as it did under streaming. Values are a few kilobytes of a state of gigabytes.
-- Frozen weights are hashed in 2% of the sync thread's time. At 10 GB/s that is a turn of about 70 s for 13.5 GB, by arithmetic. Before, every sync hashed all of them once, and 32 MiB more for the turn.
+- Frozen weights are hashed in 2% of the sync thread's time. At 10 GB/s that is a turn of about 70 s for 13.5 GB, by arithmetic. Before, every sync hashed all of them once, but only to notice a swap, and a flip waited for a turn of 32 MiB a step. See [its entry](bugs/frozen-flip-reaches-offers.md).

@@ -3,6 +3,7 @@
 import contextlib
 import tempfile
 import threading
+import time
 
 import pytest
 import safetensors.torch
@@ -46,6 +47,15 @@ class Tuned:
         while worker.step < end:
             self.model(torch.full([256], 1e-3)).square().sum().backward()
             worker.commit()
+
+    def sync_on(self, worker, steps):
+        """The sync thread takes steps without its trainer, as when the others train on."""
+        thread, end = self.replica._sync_thread, worker.core.step + steps
+        with thread._changed:
+            thread._send_at = lambda now: now if worker.core.step < end else now + 0.05
+            thread._changed.notify_all()
+        wait_for(lambda: worker.core.step >= end)
+        del thread._send_at
 
 
 def frozen_in(path):
@@ -162,12 +172,7 @@ def test_a_swap_that_outlasts_syncs_reaches_no_checkpoint_and_costs_nothing(conf
     with tuned.replica.found(configs[0]) as worker:
         tuned.train(worker, 4)
         tuned.frozen.data[3:5] = 0
-        thread, step = tuned.replica._sync_thread, worker.core.step
-        with thread._changed:  # As when the others train on.
-            thread._send_at = lambda now: now if worker.core.step < step + 20 else now + 0.05
-            thread._changed.notify_all()
-        wait_for(lambda: worker.core.step >= step + 20)
-        del thread._send_at
+        tuned.sync_on(worker, 20)
         with pytest.raises(SwarmfillError, match="Cannot save"):
             worker.save(path)
         pulling = in_background(checkpoint.pull, configs[1], path)
@@ -180,6 +185,106 @@ def test_a_swap_that_outlasts_syncs_reaches_no_checkpoint_and_costs_nothing(conf
         tuned.train(worker, 4)
         assert (frozen_in(path if path.exists() else worker.save(path)) == 1).all()
         assert not worker.statistics().reloads
+
+
+@pytest.mark.parametrize("kind", [torch.float32, torch.float16])
+def test_frozen_weights_may_get_other_memory_for_an_evaluation(configs, tmp_path, kind):
+    """As in PEFT's `merge_adapter(safe_merge=True)`, and in `model.half()`."""
+    tuned = Tuned("streaming")
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        with worker.editing(undo=True):
+            tuned.frozen.data = (tuned.frozen * 3).to(kind)
+            tuned.sync_on(worker, 20)
+            checkpoint.pull(configs[1], tmp_path / "pulled")
+        tuned.train(worker, 4)
+        files = tmp_path / "pulled", worker.save(tmp_path / "saved")
+    assert all((each == 1).all() for each in (tuned.frozen, *map(frozen_in, files)))
+
+
+def test_but_not_for_good_unless_that_is_declared(configs):
+    tuned = Tuned("streaming")
+    with (
+        pytest.raises(NotReproducible, match=r"0\.weight"),
+        tuned.replica.found(configs[0]) as worker,
+    ):
+        tuned.train(worker, 4)
+        tuned.frozen.data = tuned.frozen * 3
+        tuned.train(worker, 10_000)
+
+
+def test_a_parameter_that_an_evaluation_has_replaced_comes_back(configs):
+    """As when PEFT merges an adapter into quantized weights."""
+    tuned = Tuned("replica")
+    with tuned.replica.found(configs[0]) as worker, worker.editing(undo=True):
+        tuned.model[0].weight = nn.Parameter(tuned.frozen * 3, requires_grad=False)
+    assert tuned.model[0].weight is tuned.frozen
+
+
+def test_a_joiner_that_gets_its_rank_just_after_a_streaming_edit_takes_it(configs):
+    pair, go, end = [Tuned("streaming"), Tuned("streaming")], threading.Event(), threading.Event()
+
+    def late():
+        with pair[1].replica.join(configs[1]) as worker:
+            while not end.is_set():
+                pair[1].train(worker, 1)
+
+    begin = pair[1].replica.worker
+    pair[1].replica.worker = lambda core: go.wait(60) and begin(core)
+    with pair[0].replica.found(configs[0]) as worker:
+        joining, life = in_background(late), worker.core._engine.life
+        while life.standing.members < 2:
+            pair[0].train(worker, 1)
+        with worker.editing():
+            pair[0].frozen.mul_(3)
+            go.set()
+            wait_for(lambda: pair[1].replica._sync_thread)
+            time.sleep(0.2)  # For its request to reach the leader.
+        while not (joining.done() or (pair[1].frozen == 3).all()):
+            pair[0].train(worker, 1)
+        pair[0].train(worker, 8)
+        end.set()
+    joining.result(60)
+    assert all((each.frozen == 3).all() for each in pair)
+
+
+def test_plain_diloco_does_not_seal_frozen_weights_that_change_during_apply(configs, folder):
+    tuned, due = Tuned("diloco"), []
+    tell = tuned.replica._tell_progress
+
+    def inside_apply(*arguments):
+        tuned.frozen.data[7] += due.pop() if due else 0
+        tell(*arguments)
+
+    tuned.replica._tell_progress = inside_apply
+    with (
+        pytest.raises(NotReproducible, match=r"in 'model\.0\.weight'"),
+        tuned.replica.found(configs[0]) as worker,
+    ):
+        tuned.train(worker, 4)
+        due.append(1)
+        tuned.train(worker, 20)
+    assert list(map(is_marked, rescue_files(folder))) == [True]
+
+
+def test_so_one_of_a_pair_is_repaired(configs):
+    pair, end = [Tuned("diloco"), Tuned("diloco")], threading.Event()
+    tell, due = pair[1].replica._tell_progress, []
+
+    def inside_apply(*arguments):
+        pair[1].frozen.data[7] += due.pop() if due else 0
+        tell(*arguments)
+
+    def loop(at, worker):
+        pair[at].train(worker, 4)
+        due.extend([1] * at)
+        while not (end.is_set() or (at and worker.statistics().reloads)):
+            pair[at].train(worker, 1)
+        end.set()
+        return bool((pair[at].frozen == 1).all())
+
+    pair[1].replica._tell_progress = inside_apply
+    assert together(configs, [each.replica for each in pair], loop) == [True] * 2
 
 
 def evaluating(config, scheme, kind):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill import NotReproducible, SwarmfillError
+from swarmfill import JoinRefused, NotReproducible, SwarmfillError, checkpoint
 from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from tests.ports import free_address
@@ -57,6 +57,21 @@ def in_background(work, *arguments):
 def train(worker, until):
     while worker.step < until:
         worker.commit(np.ones(1))
+
+
+def flip(array):
+    array.view(np.uint32)[5] ^= 1
+
+
+def after_the_gradient(worker, step, fault):
+    tell = worker._engine.sidecar.tell
+
+    def tell_late(command):
+        if isinstance(command, Contribute) and command.step == step:
+            fault()
+        tell(command)
+
+    worker._engine.sidecar.tell = tell_late
 
 
 def in_a_group(programs, loop):
@@ -186,13 +201,57 @@ def test_a_save_takes_a_plain_value_and_an_edit_but_no_other_change(
 
 def test_a_lone_worker_puts_back_a_bit_that_flips_while_it_waits_for_its_update(programs):
     with programs[0].enter() as worker:
-        tell = worker._engine.sidecar.tell
-
-        def flip_after_the_gradient(command):
-            if isinstance(command, Contribute) and command.step == 2:
-                programs[0].state["teacher"].view(np.uint32)[5] ^= 1
-            tell(command)
-
-        worker._engine.sidecar.tell = flip_after_the_gradient
+        after_the_gradient(worker, 2, lambda: flip(programs[0].state["teacher"]))
         train(worker, 5)
     assert (programs[0].state["teacher"] == 1).all()
+
+
+@pytest.mark.parametrize("when", ["before", "inside", "after"])
+def test_a_block_lets_no_undeclared_change_into_a_pulled_checkpoint(programs, tmp_path, when):
+    state = programs[0].state
+    with programs[0].enter() as worker:
+        train(worker, 2)
+        state["teacher"][:2] += when == "before"
+        with contextlib.suppress(KeyError), worker.editing():
+            state["weights"] *= 3
+            if when == "inside":
+                raise KeyError
+        state["teacher"][:2] += when == "after"
+        with pytest.raises(JoinRefused, match="has changed at step 2 with no update"):
+            checkpoint.pull(programs[1]._config, tmp_path / "pulled")
+
+
+def test_a_flip_that_the_next_update_rounds_away_stops_nobody(programs):
+    def loop(state, worker):
+        state["rate"] = 1000.0
+        if worker.name == "b":
+            after_the_gradient(worker, 3, lambda: flip(state["weights"]))
+        train(worker, 6)
+
+    for each, program in zip(in_a_group(programs, loop), programs, strict=True):
+        each.result()
+        assert (program.state["weights"] == 3002.5).all()
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_plain_value_that_changes_on_one_of_a_pair_is_repaired(programs, is_late):
+    def loop(state, worker):
+        if worker.name == "b" and is_late:
+            after_the_gradient(worker, 3, lambda: state.update(rate=0.75))
+        elif worker.name == "b":
+            state["rate"] = 0.75
+        train(worker, 6)
+        here.wait(60)
+        return worker.step
+
+    here = threading.Barrier(2)
+    for each, program in zip(in_a_group(programs, loop), programs, strict=True):
+        step = each.result()
+        assert program.state["rate"] == 0.5 and (program.state["weights"] == 1 + step / 2).all()
+
+
+def test_a_lone_worker_keeps_no_plain_value_that_changed_after_its_gradient(programs, folder):
+    with programs[0].enter() as worker, pytest.raises(NotReproducible, match="with no update"):
+        after_the_gradient(worker, 2, lambda: programs[0].state.update(rate=0.75))
+        train(worker, 5)
+    assert list(map(is_marked, rescue_files(folder))) == [True]

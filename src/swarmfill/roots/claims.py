@@ -38,6 +38,8 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     """Its `apply` has matched on an update with no gradient, and has been given no other kind."""
     unedited: Root = b""
     """If a declared block has changed the state at this step, the root that it would have had."""
+    revalued: Root = b""
+    """If only its plain values have changed at this step, the root that it had before."""
 
     @classmethod
     def of_copy(cls, step: int, donor: str = "") -> Lineage:

@@ -75,8 +75,8 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
     if logged:
         claims = [each if each.root == logged else _left(each, logged) for each in claims]
     outdated = _outdated(claims)
-    claims = [each for each in claims if each.name not in outdated]
-    changed = [each for each in claims if each.lineage.changed]
+    claims = _with_stray_values([each for each in claims if each.name not in outdated])
+    changed = [each for each in claims if each.lineage.changed and not _has_healed(each, claims)]
     stale = [each for each in claims if _copied_a_change(step, each, claims)]
     damaged = {each.root for each in (*changed, *stale)}
     sound = [each for each in claims if each.root not in damaged]
@@ -104,11 +104,33 @@ def _left(claim: Claim, logged: bytes) -> Claim:
 
 
 def _outdated(claims: Sequence[Claim]) -> list[str]:
-    """The idle copies of a state that all of its trainers have edited in a declared block."""
-    trainers = [each for each in claims if each.trains]
-    left = {each.lineage.unedited for each in trainers if not each.lineage.changed}
-    left -= {b"", *(each.root for each in trainers)}
+    """The copies of a state that all of its trainers have edited in a declared block.
+
+    Only a sole trainer can edit a guarded state. That gets its root a step later, when a joiner
+    may train too.
+    """
+    edits = [each.lineage for each in claims if each.trains and not each.lineage.changed]
+    kept = {each.root for each in claims if each.trains}
+    left = {each.unedited for each in edits if each.guarded or each.unedited not in kept} - {b""}
     return [each.name for each in claims if each.root in left]
+
+
+def _with_stray_values(claims: Sequence[Claim]) -> list[Claim]:
+    """Plain values that one trainer alone has changed, and another has not, count as a change."""
+    holders = Counter(each.root for each in claims)
+    trained = {each.root for each in claims if each.trains} - {b""}
+    return [
+        each._replace(lineage=replace(each.lineage, changed=True, seal=each.lineage.revalued))
+        if holders[each.root] == 1 and each.lineage.revalued in trained
+        else each
+        for each in claims
+    ]
+
+
+def _has_healed(claim: Claim, claims: Sequence[Claim]) -> bool:
+    """Whether an update has left no trace of its change, as when it rounds a low bit away."""
+    sound = (each for each in claims if each.lineage.compared and not each.lineage.changed)
+    return not claim.lineage.seal and any(each.root == claim.root for each in sound)
 
 
 def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:

@@ -259,6 +259,8 @@ class Sealed:
     damage: tuple[Damage, ...] = ()
     unedited: bytes = b""
     """The root that a guarded state would have without the last step's declared edits."""
+    is_spoiled: bool = False
+    """A tensor that no `apply` writes has changed during this one, so no state has `root`."""
 
 
 @dataclass(frozen=True)

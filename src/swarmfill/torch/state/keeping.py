@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 from collections.abc import Iterator
+from typing import Any
 
 import torch
 
@@ -18,9 +19,14 @@ def values_kept(model: torch.nn.Module) -> Iterator[None]:
     tensors = [*itertools.chain(model.parameters(), model.buffers())]
     homes = [local(each).data for each in tensors]  # Writing these raises no tensor's version.
     kept = [each.to("cpu", copy=True) for each in homes]
+    tables: list[dict[str, Any]] = [t for m in model.modules() for t in (m._parameters, m._buffers)]
+    entries = [dict(table) for table in tables]
     try:
         yield
     finally:
+        for table, before in zip(tables, entries, strict=True):  # It may have replaced some.
+            for name in table.keys() & before.keys():
+                table[name] = before[name]
         for tensor, home, values in zip(tensors, homes, kept, strict=True):
             assign(home, values)
             if not is_sharded(tensor):  # The program may have assigned to `data`.

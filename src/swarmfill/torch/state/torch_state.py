@@ -82,6 +82,9 @@ class TorchState:
         self._weights = model if isinstance(model, Weights) else Weights(model)
         self.tensors = {**self._weights.replicated, **(masters or {})}
         """The replicated tensors that stand outside every state dict."""
+        self.constants: Collection[str] = ()
+        """Those that no `apply` writes, if a trainer can reach them during one."""
+        self._pinned: dict[str, torch.Tensor] = {}
         self.parts: Parts | None = None
         """Set by whoever owns `apply`."""
         self.unparted = ""
@@ -172,7 +175,22 @@ class TorchState:
             self._last.swapped, self._last.watch = sentinel.swapped, sentinel.watch
         return self._last
 
+    def pin(self) -> None:
+        """Until it is called again, captures read the model's tensors where they lie now.
+
+        So another thread does not follow a program that assigns to their `data` for a while.
+        """
+        self._pinned = {
+            name: tensor.data
+            for name, tensor in self._weights.replicated.items()
+            if self.tensors[name] is tensor and type(tensor) in (torch.nn.Parameter, torch.Tensor)
+        }
+
+    def unpin(self) -> None:
+        self._pinned = {}
+
     def load(self, description: Description) -> Load:
+        self.unpin()  # A load may give the model's tensors other memory.
         return self._load(description, None)
 
     def copy_seeded(self) -> bytes:
@@ -373,7 +391,7 @@ class TorchState:
         own = {"settings": self._settings, "probe": self._record, "trained": trained}
         own |= {"began": self._began, "notes": self.notes.copy()}
 
-        components, named, layout = self._components, self.tensors, self._layout
+        components, named, layout = self._components, self.tensors | self._pinned, self._layout
 
         def flatten() -> _Survey:
             flat, pairs = tensors.Flat(named), zip(components, state_dicts, strict=True)

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import bisect
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_128_digest
 
 from swarmfill._native import BLOCK_BYTES
+from swarmfill.bulk.blocks import block_count, thread_count
 from swarmfill.roots.seals import differing_blocks
 from swarmfill.state.layout import Capture, State, Tensor, keeping_seeded
 from swarmfill.state.parts import finish
@@ -46,6 +47,15 @@ class Blocks(NamedTuple):
         root = whole_root({COMMON: now.common, WHOLE: self.tensors_root})
         return self._replace(root=root, common=now.common)
 
+    def without(self, names: Collection[str]) -> Blocks:
+        """With hashes that no bytes have in the place of these tensors'."""
+        hashes, start = np.frombuffer(self.hashes[WHOLE], "V16").copy(), 0
+        for tensor in self.tensors:
+            first, start = start // BLOCK_BYTES, start + tensor.nbytes
+            if tensor.name in names:
+                hashes[first : block_count(start)] = bytes(hashes.itemsize)
+        return self._replace(hashes={**self.hashes, WHOLE: hashes.tobytes()}).with_values_of(self)
+
     def changed_in(self, now: Blocks) -> tuple[str, ...]:
         if self.tensors != now.tensors:
             odd = {*self.tensors} ^ {*now.tensors} or {*now.tensors}
@@ -68,6 +78,15 @@ def blocks_of(capture: Capture) -> Blocks:
     hashes = hashing.hashes()
     roots = {n: hashing.root(n, each) for n, each in hashes.items()}
     return Blocks(whole_root(roots), hashes, roots[COMMON], capture.describe().tensors)
+
+
+def digests_of(capture: Capture, names: Collection[str]) -> dict[str, bytes]:
+    """Of each of these tensors alone, since a block may hold bytes of several."""
+    tensors = enumerate(capture.describe().tensors)
+    ranges = {t.name: Range([at], 0, t.nbytes) for at, t in tensors if t.name in names and t.nbytes}
+    threads = thread_count(sum(each.size for each in ranges.values()))
+    hashes = store_of(capture).scan([*ranges.values()]).run(threads) or ()
+    return dict(zip(ranges, map(xxh3_128_digest, hashes), strict=True))
 
 
 def undo_flip(state: State, sealed: Blocks) -> None:

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import time
 from collections import deque
+from collections.abc import Collection
 from concurrent.futures import Future
 
 from swarmfill import shortage
 from swarmfill.state.layout import Capture, State, is_swapped
-from swarmfill.worker.checking.blocks import Blocks, blocks_of, undo_flip
-from swarmfill.worker.effects import Change
+from swarmfill.worker.checking.blocks import Blocks, blocks_of, digests_of, undo_flip
+from swarmfill.worker.effects import Change, Sealed
 
 
 class Hasher:
@@ -22,16 +23,16 @@ class Hasher:
         self._recent: tuple[Blocks, ...] = ()
         """The blocks of the last few roots."""
         self._sealed_blocks: Blocks | None = None
+        self._constants: dict[str, bytes] = {}
 
     @property
     def cost_s(self) -> float:
         """The least of the last few times. The first alone may include a kernel's compilation."""
         return min(self._costs_s) if len(self._costs_s) > 1 else 0.0
 
-    @property
-    def sealed_tensors(self) -> bytes:
-        """The tensors' share of `sealed`, which no program may change."""
-        blocks = self._blocks(self.sealed)
+    def tensors_root(self, root: bytes) -> bytes:
+        """The tensors' share of a recent root, which no program may change."""
+        blocks = self._blocks(root)
         return blocks.tensors_root if blocks else b""
 
     def start(self, capture: Capture) -> None:
@@ -42,10 +43,27 @@ class Hasher:
         running, self._running = self._running, None
         return (running and running.result()) or self._hash(state.capture())
 
-    def seal(self, state: State, known: bytes = b"") -> bytes:
+    def seal(self, state: State, known: bytes = b"") -> Sealed | None:
+        if constants := getattr(state, "constants", ()):
+            return self._seal_with(constants, state.capture(), known)
         self.sealed = known or self._hash_unswapped(state.capture())
         self._sealed_blocks = self._blocks(self.sealed)
-        return self.sealed
+        return Sealed(self.sealed) if self.sealed else None
+
+    def _seal_with(self, constants: Collection[str], capture: Capture, known: bytes) -> Sealed:
+        """No `apply` writes these tensors, but a trainer that runs beside it can."""
+        self._constants = before = self._constants or digests_of(capture, constants)
+        self.sealed = known or self._hash(capture)
+        self._sealed_blocks = blocks = self._blocks(self.sealed)
+        changed = {name for name, _ in digests_of(capture, constants).items() - before.items()}
+        if blocks and changed:
+            self._sealed_blocks = blocks.without(changed)
+            self.sealed = self._sealed_blocks.root
+        return Sealed(self.sealed, is_spoiled=bool(changed))
+
+    def forget_constants(self) -> None:
+        """A load or a declared block may write them."""
+        self._constants = {}
 
     def compare(self, seal: bytes, root: bytes) -> Change | None:
         if not ((sealed := self._blocks(seal)) and (now := self._blocks(root))):
@@ -59,7 +77,7 @@ class Hasher:
 
     def forget(self) -> None:
         """Another state has been put in the place of the one that was hashed."""
-        self._recent, self._sealed_blocks = (), None
+        self._recent, self._sealed_blocks, self._constants = (), None, {}
 
     def undo_flip(self, state: State) -> None:
         if self._sealed_blocks:

@@ -39,8 +39,10 @@ class SelfCheck:
         self._spoiled = self._lent = False
         self._tensors: tuple[str, ...] = ()
         self._unedited = b""
-        self._earlier: set[bytes] = set()
+        self._earlier: list[bytes] = []
         """The roots that these very tensors have had at this step, with other plain values."""
+        self.has_given = False
+        """No program has run since the last gradient, so not even a plain value may change."""
         self.remedy = REMEDY
         """What a program that has changed the state should do instead."""
 
@@ -77,6 +79,7 @@ class SelfCheck:
         return root == self.root or (root in self._earlier and not self.changed)
 
     def described(self, lineage: Lineage) -> Lineage:
+        first = self._earlier[0] if self._earlier else b""
         return replace(
             lineage,
             sealed=self._early and not self._spoiled,
@@ -84,6 +87,7 @@ class SelfCheck:
             seal=self._seal if self.changed and not self._spoiled else b"",
             guarded=bool(self.parts) or not self._lent,
             unedited=self._unedited,
+            revalued=b"" if self.changed or first == self.root else first,
         )
 
     # What happens to the state.
@@ -94,6 +98,7 @@ class SelfCheck:
         A change that was found before it first ran stays damage.
         """
         self._lent |= not self.changed
+        self.has_given = False
 
     def loaded(self) -> None:
         """Notes that a load has replaced the state."""
@@ -173,17 +178,19 @@ class SelfCheck:
         if root == self._seal or self.parts or not self._lent:
             return
         if change := (yield effects.Compare(self._seal, root)):
-            self._earlier.add(self._seal)
-            self._seal, self._tensors = change.seal, change.tensors
+            self._tensors = change.tensors
+            if change.seal != self._seal and not self.has_given:
+                self._earlier.append(self._seal)
+                self._seal = change.seal
 
     def _take_seal(self, sealed: effects.Sealed) -> None:
         self.root, self._seal = sealed.root, self._seal or sealed.root
         self.parts, self.damage = sealed.parts, sealed.damage
-        self._spoiled |= bool(sealed.damage)
+        self._spoiled |= bool(sealed.damage) or sealed.is_spoiled
         self._unedited = self._unedited or sealed.unedited
         self.is_sealed = self.is_due = True
 
     def _forget(self) -> None:
         self.root = self._seal = self._unedited = b""
-        self._earlier = set()
+        self._earlier = []
         self.is_sealed = self.is_due = self._early = False

@@ -116,7 +116,9 @@ class Arrays:
             served = self.reseeder.over(self.state, capture, step)
         else:
             self.reseeder.close()
-        seal, tensors = self.hasher.sealed, self.hasher.sealed_tensors
+        check, hasher = self._life.check, self.hasher
+        seal = check.sealed_root if check.is_sealed and not self.sealing else hasher.sealed
+        tensors = hasher.tensors_root(seal)
         self.reader.publish(step, served, versions=versions, seal=seal, tensors=tensors)
         self.saver.publish(step, served if stands_by else Live(self.state, capture))
 
@@ -180,6 +182,7 @@ class Arrays:
         if self.sealing:
             self.sealing.before_load()
         self._versioning.unloaded()
+        self.hasher.forget_constants()
         self.pulls.hashes = {}
         self.keeper.loading()
 
@@ -220,9 +223,10 @@ class Arrays:
             case effects.Seal() if sealing:
                 self.keeper.sealed()
                 return sealing.seal(step)
-            case effects.Seal(parts_only=parts_only, known=known):
-                root = b"" if parts_only else hasher.seal(self.state, known)
-                return effects.Sealed(root) if root else None
+            case effects.Seal(parts_only=parts_only, known=known, edited=edited):
+                if edited:
+                    hasher.forget_constants()
+                return None if parts_only else hasher.seal(self.state, known)
             case effects.Inspect() if sealing:
                 return sealing.inspect()
             case effects.Inspect():

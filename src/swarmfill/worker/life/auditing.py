@@ -175,7 +175,8 @@ class Auditing:
             yield from self.undo_flip(step)  # Its program has not run since it gave that root.
         if life.check.needs_parts:  # The parts are fetched once the worker has caught up.
             return
-        if life.check.matches(audit_result.root or b""):
+        is_right = life.check.root == audit_result.root
+        if is_right or (life.check.matches(audit_result.root or b"") and not is_named):
             life.check.accepted()
             life.verification.matched(step, life.has_trained, audit=True)
             if not life.verification.strikes:

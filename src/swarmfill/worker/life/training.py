@@ -130,7 +130,7 @@ class Training:
                 parts=check.parts,
             )
         )
-        life.fate.sent = True
+        life.fate.sent = check.has_given = True
 
     def _await_rank(self) -> Flow[None]:
         """Shows that the trainer is alive, and waits for the step that ranks it.

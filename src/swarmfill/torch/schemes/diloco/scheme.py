@@ -130,6 +130,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             probe=probe,
         )
         self.state.notes[_SIZED] = not outer
+        self.state.constants = weights.replicated.keys() - masters.keys() - frozen.copies.keys()
         self.division = Division(self.state, objects, probe)
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()

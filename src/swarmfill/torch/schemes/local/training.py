@@ -252,6 +252,14 @@ class LocalTraining(Scheme, Generic[S]):
     def _lend_state(self, is_lent: bool) -> None:
         if self.state.seals:
             self.state.seals.is_lent = is_lent
+        self._pin(is_lent)
+
+    def _pin(self, is_lent: bool = True) -> None:
+        """Call it when no other weights can be swapped in."""
+        if self.state.seals and is_lent:
+            self.state.pin()
+        else:
+            self.state.unpin()
 
     @contextlib.contextmanager
     def editing(self, core: api.Worker, undo: bool) -> Iterator[None]:
@@ -259,6 +267,7 @@ class LocalTraining(Scheme, Generic[S]):
         assert self._sync_thread
         self._sync_thread.await_repair()
         seals, model = self.state.seals, self._model
+        self._pin()
         if not undo:
             self._require_only_trainer()
         if seals and not undo:
@@ -269,9 +278,13 @@ class LocalTraining(Scheme, Generic[S]):
         with contextlib.ExitStack() as stack:
             if is_hashed or not undo:
                 stack.enter_context(self._sync_thread.held())
+                if not undo:  # The step that was under way may have ranked a joiner.
+                    self._require_only_trainer()
                 stack.enter_context(core.controls.editing(seals=not undo))
             if undo:
                 stack.enter_context(values_kept(model))
+            else:
+                stack.callback(self._pin)
             yield
 
     def _require_only_trainer(self) -> None:
@@ -325,6 +338,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._wrappers.check(self._model)
         assert self._sync_thread
         self._sync_thread.await_repair()
+        self._pin()
         core.controls.require_unedited()
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
@@ -409,6 +423,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._after_load()
         self.seeded.keep()
         self.state.keep_seeded()
+        self._pin(is_lent=bool(self._sync_thread))
 
     @property
     @abstractmethod
