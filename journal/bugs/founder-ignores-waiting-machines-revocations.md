@@ -9,7 +9,7 @@ The other machines had the entry and were waiting for that founder, but the revo
 
 **Cause.** Revocations travelled only between workers, and a machine that waited refused the request for them.
 
-**Fix.** A waiting machine answers that request. A worker that founds from a checkpoint first exchanges lists with every
-neighbor that answered its look for a live run, so a silent one costs no more time than before.
+**Fix.** A waiting machine answers that request. A worker that founds from a checkpoint exchanges lists with its
+neighbors while it looks for a live run, so a silent one costs no more time than before.
 
 **Test.** `tests/ops/test_trust.py::test_a_founder_first_takes_the_revocations_of_the_machines_that_wait`

@@ -83,7 +83,10 @@ def test_going_back_past_a_pending_handover_has_to_be_declared(tmp_path):
         assert worker.step == 0
 
 
-def test_a_worker_that_is_to_undo_an_upgrade_does_not_join_a_run_restored_from_it(tmp_path):
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_worker_that_is_to_undo_an_upgrade_does_not_join_a_run_restored_from_it(
+    tmp_path, is_closed
+):
     pair, state = Pair(tmp_path), Pair.state()
     with next_run(pair) as worker:
         worker.commit(np.ones(1))
@@ -91,6 +94,7 @@ def test_a_worker_that_is_to_undo_an_upgrade_does_not_join_a_run_restored_from_i
     assert take_over(pair.founder, "--force", "-y").exit_code == 0
     with swarmfill.found(state, id, pair.other, step=swarmfill.restore(state, file)):
         assert not swarmfill.should_found(pair.founder, closed=True)  # It answers by now.
+        assert not (is_closed and swarmfill.should_restore(pair.founder, file))
         with pytest.raises(swarmfill.JoinRefused, match="was to go back"):
             swarmfill.join(pair.state(), id, pair.founder).close()
 

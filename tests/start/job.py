@@ -49,6 +49,7 @@ class Run:
 class Job:
     def __init__(self, folder, dice, is_closed=True):
         self.folder, self.dice, self.is_closed = folder, dice, is_closed
+        self.restores_by_habit = set()
         self.loop, self.crashed, self.restarts = Loop(), [], []
         self.names = "abcde"[: dice.randint(2, 5)]
         skews_s = dice.choice([[0], [-20, 0, 20], [-90_000, 0, 7200]])
@@ -257,7 +258,7 @@ class Job:
 
         def join(config, start):
             linger()
-            if not self.live:
+            if not (self.live and {*self.live.members} - self.machines[name].cut_off):
                 raise swarmfill.JoinRefused("there is no run")
             self._enter(name, self.live)
 
@@ -266,6 +267,9 @@ class Job:
         step = None
         if founds or (self.is_closed and swarmfill.should_restore(config, self.file(name))):
             step = restore(self.file(name)) if self.runs else 0
+        elif name in self.restores_by_habit:
+            self.restores_by_habit.remove(name)
+            step = restore(self.file(name))
         elif name == "a" and not self.is_closed and notes.read_final(self.notes(name)):
             step = 0  # Its script calls `found` at every start, and counts on the note.
         linger()

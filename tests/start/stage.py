@@ -51,6 +51,8 @@ class Machine:
     def __init__(self, name, skew_s):
         self.name, self.skew_s = name, skew_s
         self.serve = self.process = None
+        self.cut_off = set()
+        """The machines that it cannot reach."""
         self.is_down = False
         """It has crashed, and its process is yet to be cleared away."""
         self.awake = asyncio.Event()
@@ -180,6 +182,8 @@ def install(patch, loop, machines, dice):
             async with asyncio.timeout(patience_s):
                 await delay()
                 await there.awake.wait()
+                while there.name in asker.cut_off:
+                    await asyncio.sleep(patience_s)
                 if not there.serve or there.is_down:
                     raise wire.NobodyListens(address)
                 link = SimpleNamespace(peer=credentials, receive=receive, send=answers.append)

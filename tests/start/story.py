@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import random
@@ -21,6 +22,8 @@ from tests.start.job import Job
 
 log = logging.getLogger(__name__)
 
+UNDO = "hands_over", "settles", "trains", "undoes"
+
 
 def seeds(default):
     return range(*map(int, os.environ.get("SEQUENCE_SEEDS", default).split(":")))
@@ -38,10 +41,10 @@ def play(folder, said, seed, is_closed=True, script=(), crashes=None):
             story.crash(machine)
         return is_due
 
-    folder.mkdir(exist_ok=True)
+    folder.mkdir(parents=True, exist_ok=True)
     said.clear()
     story = Story(folder, random.Random(seed), is_closed)
-    story.said = said
+    story.said, story.crashes = said, crashes
     with pytest.MonkeyPatch.context() as patch:
         stage.install(patch, story.loop, story.machines, story.dice)
         if crashes:
@@ -49,6 +52,26 @@ def play(folder, said, seed, is_closed=True, script=(), crashes=None):
         with asyncio.Runner(loop_factory=lambda: story.loop) as runner:
             runner.run(story.play(script))
     return story
+
+
+def crash_at_each_write(folder, said, seed, is_closed, script):
+    """Plays it once for a crash before each write, and once for one after it."""
+    for point in itertools.count():
+        is_due = (each == point for each in itertools.count())
+        if not play(folder / f"{point}", said, seed, is_closed, script, is_due.__next__).crashed:
+            break
+    assert point > 10
+
+
+def contests(seed):
+    """A script of handovers whose founders are cut off, paused, killed and replaced."""
+    dice = random.Random(f"contests {seed}")
+    events = ["starts", "names_another_founder", "waits", "cuts", "trains", "kills", "freezes"]
+    for _ in range(3):
+        yield from ("hands_over_unattended", "cuts")
+        yield from dice.choices(events, [4, 3, 3, 1, 2, 1, 1], k=12)
+        yield dice.choice(["settles", "restarts_with_a_restore"])
+        yield from dice.choice([(), ("trains", "restarts_one_alone", "settles")])
 
 
 class Story(Job):
@@ -86,6 +109,38 @@ class Story(Job):
         machine.awake.clear()
         asyncio.get_running_loop().call_later(self.dice.uniform(1, 40), machine.awake.set)
 
+    async def cuts(self):
+        """Only links of machines that are in no run, since the model of the group knows no cut."""
+        for one, other in itertools.combinations(self.machines.values(), 2):
+            if not (self.run_of(one.name) and self.run_of(other.name)):
+                change = set.add if self.dice.random() < 0.4 else set.discard
+                change(one.cut_off, other.name), change(other.cut_off, one.name)
+
+    async def restarts_one_alone(self):
+        await self.stop(name := self.dice.choice(self.names), saves=True)
+        for other in {*self.names} - {name}:
+            self.machines[name].cut_off.add(other), self.machines[other].cut_off.add(name)
+        await self.starts([name])
+        await self.waits()
+
+    async def waits(self):
+        await self.pause(60)
+
+    async def names_another_founder(self):
+        """The operator thinks that the named one is lost, and may be wrong."""
+        if not self.run_of(name := self.dice.choice(self.names)) and await self.takes_over(name):
+            await self.stop(name, saves=False)
+            await self.starts([name])
+
+    async def restarts_with_a_restore(self):
+        """A script that restores and founds at every start relies on its note."""
+        await self.settles()
+        name = self.dice.choice(self.names)
+        if len(self.names) > 2 and notes.read(self.notes(name)) and not self.crashes:
+            await self.stop(name, saves=True)
+            self.restores_by_habit.add(name)
+            await self.settles()
+
     async def stops_all(self):
         saves = self.dice.random() < 0.7
         for name in self.names:
@@ -105,6 +160,11 @@ class Story(Job):
             if self.dice.random() < 0.2 and not run.members:
                 await self.forces_in_vain(name)
             await self.starts()
+
+    async def hands_over_unattended(self):
+        if run := self.live:
+            self.train(run)
+            await self.hand_over(run)
 
     async def takes_over(self, name=None, forces=False):
         name, crashes = name or self.dice.choice(self.names), len(self.crashed)
@@ -196,6 +256,7 @@ class Story(Job):
                 break
             else:
                 await self._restores_by_hand(wanted or self._latest())
+        assert not self.violations, self.violations
         assert all_train(), "everybody is back, and there is no run"
 
     async def _restarts_the_stopped(self):
@@ -203,6 +264,7 @@ class Story(Job):
             if (run := self.run_of(name)) and run.has_stopped:
                 await self.stop(name, saves=self.dice.random() < 0.5)
             self.machines[name].awake.set()
+            self.machines[name].cut_off.clear()
             self.start(name)
 
     def _is_vote_open(self):
@@ -267,9 +329,8 @@ class Story(Job):
             for event in (*chosen, self.requeues):
                 log.warning("At %.1f s: %s", asyncio.get_running_loop().time(), event.__name__)
                 await event()
-                assert not self.violations
+                assert not self.violations, self.violations
             await self.settles()
-            assert not self.violations
         finally:
             for restart in self.restarts:
                 restart.cancel()

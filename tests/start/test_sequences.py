@@ -3,12 +3,11 @@
 `SEQUENCE_SEEDS=FIRST:STOP` plays other seeds.
 """
 
-import itertools
 import random
 
 import pytest
 
-from tests.start.story import play, seeds
+from tests.start.story import UNDO, contests, crash_at_each_write, play, seeds
 
 ONCE_FAILED = 224, 315, 429, 448, 911, 1502, 1507, 1803
 closed_or_open = pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "open"])
@@ -31,13 +30,10 @@ def test_so_does_one_in_which_machines_crash_as_they_write(seed, is_closed, tmp_
     play(tmp_path, caplog, seed, is_closed, crashes=lambda: dice.random() < 0.03)
 
 
-def crash_at_each_write(folder, said, seed, is_closed, script):
-    """Plays it once for a crash before each write, and once for one after it."""
-    for point in itertools.count():
-        is_due = (each == point for each in itertools.count())
-        if not play(folder / f"{point}", said, seed, is_closed, script, is_due.__next__).crashed:
-            break
-    assert point > 10
+@closed_or_open
+@pytest.mark.parametrize("seed", seeds("0:8"))
+def test_so_does_one_in_which_founders_compete(seed, is_closed, tmp_path, caplog):
+    play(tmp_path, caplog, seed, is_closed, contests(seed))
 
 
 @closed_or_open
@@ -49,4 +45,4 @@ def test_a_handover_outlasts_a_crash_at_each_write(seed, event, is_closed, tmp_p
 
 @pytest.mark.parametrize("seed", seeds("2:3"))
 def test_a_forced_undo_outlasts_a_crash_at_each_write(seed, tmp_path, caplog):
-    crash_at_each_write(tmp_path, caplog, seed, True, ["hands_over", "settles", "trains", "undoes"])
+    crash_at_each_write(tmp_path, caplog, seed, True, UNDO)

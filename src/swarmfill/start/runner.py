@@ -67,6 +67,11 @@ class Means(NamedTuple):
 
 
 class Runner:
+    _holdings: Holdings
+    _has_won: asyncio.Event
+    _reading: asyncio.Future[Sequence[wire.Saved]] | None
+    """These three last for one `_keep_asking`, which has an event loop of its own."""
+
     def __init__(self, config: Config, call: Call, means: Means) -> None:
         self._config, self._means, self._said = config, means, ("", 0.0)
         self._folder: Path | None = None
@@ -136,8 +141,7 @@ class Runner:
         """For as long as the port is to give one kind of answer."""
         self._learn(since_s=time.monotonic(), life=secrets.randbits(63), storage=Storage())
         self._holdings = Holdings(self._means.checkpoint, self._folder)
-        self._has_won = asyncio.Event()
-        self._reading: asyncio.Future[Sequence[wire.Saved]] | None = None
+        self._has_won, self._reading = asyncio.Event(), None
         action: Action = first
         is_listening, is_first = False, True
         with contextlib.ExitStack() as port:
