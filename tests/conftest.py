@@ -66,6 +66,7 @@ def same_start():
     seed_everything()
     for remembered in (ancestry._records, notice._open, revocation.restored, tree._began_as):
         remembered.clear()
+    ancestry._restored_steps.clear()
     calls._declared.clear()
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)  # The models are tiny, and a pool would only starve other tests.

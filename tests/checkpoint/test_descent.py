@@ -18,6 +18,7 @@ from swarmfill.checkpoint.locations import locate
 from swarmfill.descent import Descent, Origin, choosing, continuing, is_later
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops.wire import Saved
+from swarmfill.state import condition
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import saver
 from tests.checkpoint.buckets import bucket as bucket
@@ -94,6 +95,12 @@ def model(value=0.0):
     return {"w": np.full(1, value)}
 
 
+@pytest.fixture(autouse=True)
+def no_other_worker(monkeypatch):
+    """An earlier test may have left one open."""
+    monkeypatch.setattr(condition, "_in_use", weakref.WeakValueDictionary())
+
+
 def saved_at(run, step):
     with swarmfill.found(model(), id, run.config("a"), step=step) as worker:
         worker.save(run.file)
@@ -139,6 +146,56 @@ def test_restored_states_that_the_program_has_dropped_do_not_pile_up(run):
     gc.collect()
     swarmfill.found(model(), id, run.config("a")).close()
     assert all(each() is None for each in arrays)
+
+
+def test_a_restore_beside_a_worker_keeps_nothing_alive(run):
+    def restore():
+        swarmfill.restore(state := model(), run.file)
+        return weakref.ref(state["w"])
+
+    saved_at(run, 7)
+    with swarmfill.found(model(), id, run.config("a")):
+        array = restore()
+        gc.collect()
+        assert array() is None
+
+
+class Slotted:
+    """A program's own `State`, which takes no weak reference."""
+
+    __slots__ = ("_tree",)
+
+    def __init__(self):
+        self._tree = Tree(model())
+
+    def capture(self):
+        return self._tree.capture()
+
+    def load(self, description):
+        return self._tree.load(description)
+
+
+@pytest.mark.parametrize("kind", ["gains its first array", "loses its last", "has slots"])
+def test_the_same_state_continues_its_run_whatever_its_memory(run, kind):
+    build = {"gains its first array": dict, "loses its last": model, "has slots": Slotted}[kind]
+    with swarmfill.found(build(), id, run.config("a"), step=7) as worker:
+        worker.save(run.file)
+    step = swarmfill.restore(state := build(), run.file)
+    if kind == "gains its first array":
+        state |= model()
+    elif kind == "loses its last":
+        state.clear()
+    with swarmfill.found(state, id, run.config("a"), step=step) as worker:
+        assert train(worker, 1).save(run.file) == run.file
+
+
+def test_a_founder_is_told_that_a_copy_of_a_restored_state_begins_another_run(run, caplog):
+    saved_at(run, 7)
+    for is_copy in False, True:
+        step = swarmfill.restore(state := model(), run.file)
+        state = {"w": state["w"].copy()} if is_copy else state
+        swarmfill.found(state, id, run.config("a"), step=step).close()
+        assert ("begins an unrelated run" in caplog.text) == is_copy
 
 
 def writer(run, letter, descent=None):

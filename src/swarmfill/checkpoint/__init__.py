@@ -59,6 +59,7 @@ def restore(
         _remember(found, state, root)
         return contents.step
 
+    ancestry.release_unused()
     return _using(locate(path), "restore", load)
 
 
@@ -93,7 +94,8 @@ def _remember(found: _Found, state: State, root: object) -> None:
             chosen_at_s = math.inf
     position = own.run, own.step, own.descent, own.time_ms
     held = ancestry.Ancestor(*position, tuple(runs), chosen_at_s, is_restored=True)
-    container = ancestry.Container(root)
+    # Beside a worker, it is a teacher or is being evaluated, and must be free to go.
+    container = None if condition.has_worker() else ancestry.Container(root)
     ancestry.note_held(held, state, lambda: container)
 
 

@@ -6,7 +6,7 @@ a fresh student may both be at step 0.
 
 from __future__ import annotations
 
-import contextlib
+import logging
 import sys
 import threading
 import weakref
@@ -14,6 +14,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from swarmfill.descent import Descent, Origin
+
+log = logging.getLogger(__name__)
 
 
 class Ancestor(NamedTuple):
@@ -31,8 +33,8 @@ class Ancestor(NamedTuple):
 class Container:
     """A state's outermost dict or list, whose arrays the program may all replace.
 
-    Those take no weak reference. So this holds it, until a call here finds that the program has let
-    go of it.
+    Those take no weak reference, and nor does an object with `__slots__`. So this holds it, until a
+    call here finds that the program has let go of it.
     """
 
     def __init__(self, root: object = None) -> None:
@@ -53,19 +55,28 @@ class _Record:
         self.by_step: dict[int, Ancestor] = {}
         """The latest comes last. A worker may close after its state was restored."""
         self._owners = weakref.WeakValueDictionary[int, object]()
+        self._slotted: list[Container] = []
         for each in owners:
-            with contextlib.suppress(TypeError):  # Its class has `__slots__`.
+            try:
                 self._owners[id(each)] = token_of(each)
+            except TypeError:
+                self._slotted.append(Container(each))
+
+    @property
+    def containers(self) -> list[Container]:
+        return [*self._slotted, *filter(None, [self.container()])]
 
     @property
     def ids(self) -> set[int]:
         """States that have no array at all cannot be told apart, and count as one."""
-        roots = container.held if (container := self.container()) else ()
-        return {*self._owners, *map(id, roots)} if self.has_memory else {_NO_MEMORY}
+        ids = {*self._owners, *(id(root) for each in self.containers for root in each.held)}
+        return ids if self.has_memory else ids | {_NO_MEMORY}
 
 
 _NO_MEMORY = 0
 _records: list[_Record] = []
+_restored_steps: set[int] = set()
+"""Since a state last entered a run. They only explain a founding, and decide nothing."""
 _lock = threading.RLock()
 
 
@@ -78,6 +89,7 @@ def note_held(
     """
     new = _Record(state, container)
     with _lock:
+        _restored_steps.update([ancestor.step] * ancestor.is_restored)
         ids = new.ids
         for old in _remove(lambda each: each.ids <= ids):
             new.by_step |= old.by_step
@@ -97,27 +109,50 @@ def ancestor_at(step: int, state: object, root: object = None) -> Ancestor | Non
     return held if held and held.run else None
 
 
+def founding_from(step: int, state: object, root: object = None) -> Ancestor | None:
+    """Like `ancestor_at`, but warns a program that may have meant to continue a run."""
+    record = _record_of(state, root)
+    if step and step in _restored_steps and not (record and step in record.by_step):
+        log.warning(
+            "This process has restored step %d, but into another state than the one that it founds "
+            "from. So it begins an unrelated run, whose saves go beside that checkpoint. To "
+            "continue the run, restore into the state that you pass to `found`.",
+            step,
+        )
+    return ancestor_at(step, state, root)
+
+
 def forget(state: object, root: object = None) -> None:
-    """That state has entered a run."""
+    """That state has entered a run. Any other that was restored is known by its arrays alone."""
     with _lock:
         record = _record_of(state, root)
         _remove(lambda each: each is record)
+        _restored_steps.clear()
+        for each in _records:
+            if next(reversed(each.by_step.values())).is_restored:
+                each.container = lambda: None
+
+
+def release_unused() -> None:
+    with _lock:
+        _remove(lambda _: False)
 
 
 def _record_of(state: object, root: object) -> _Record | None:
     """A teacher may share some of a student's arrays, so the record with the most counts."""
     with _lock:
-        _remove(lambda _: False)
+        release_unused()
         if not _records:
             return None
-        ids = {*map(id, owners), id(root)} if (owners := _owners(state)) else {_NO_MEMORY}
+        ids = {*map(id, _owners(state))} or {_NO_MEMORY}
+        ids.add(id(root))
         best = max(reversed(_records), key=lambda each: len(each.ids & ids))
         return best if best.ids & ids else None
 
 
 def _remove(is_meant: Callable[[_Record], bool]) -> list[_Record]:
     """Those of states that no longer exist go too."""
-    for container in filter(None, (each.container() for each in _records)):
+    for container in (x for each in _records for x in each.containers):
         container.release_if_unused()
     living = [each for each in _records if each.ids]
     meant = [*filter(is_meant, living)]

@@ -33,6 +33,10 @@ def note_closed(state: object, was_in_a_run: bool) -> None:
         _mark(_were_in_a_run, _owners(state))
 
 
+def has_worker() -> bool:
+    return bool(_in_use)
+
+
 def may_be_last_copy(state: object) -> bool:
     states = [each() for each in _in_use.valuerefs()]
     used = {id(owner) for each in states for owner in _owners(each)}

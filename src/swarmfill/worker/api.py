@@ -455,7 +455,7 @@ def found_now(
     state_bytes = source.capture().describe().nbytes
     engine = _start(program, source, config, start)
     terms = int(step), reduction, int(size), state_bytes
-    name, held = engine.life.name, ancestry.ancestor_at(int(step), source, state)
+    name, held = engine.life.name, ancestry.founding_from(int(step), source, state)
     ancestor, descent = held.run if held else b"", calls.note_founding(config, name, start, held)
     founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
     engine.run(engine.life.found(founding))
