@@ -1,6 +1,6 @@
 # At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 2. Open.
 
 **Found by** a reading of the project's own record, by a model.
 
