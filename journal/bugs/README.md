@@ -84,7 +84,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
-| 3 | [A long check saw growing threads or memory, and one stall](sidecars-may-grow.md) | Open |
+| 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Open |
+| 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
 | 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
@@ -173,6 +174,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A load cut the program's own set off from the state](set-is-not-loaded-in-place.md) | Fixed |
 | 1 | [A numpy string in the state ended every worker](numpy-string-ends-every-worker.md) | Fixed |
 | 1 | [A recovery ended the replacement that was waiting to join](recover-ends-waiting-replacement.md) | Fixed |
+| 1 | [A repair could put a later state back as an earlier step](late-copy-is-put-back-as-an-earlier-step.md) | Fixed |
 | 1 | [A repair mended a copy of a read-only array, and the program kept the flip](repair-detaches-a-locked-array.md) | Fixed |
 | 1 | [A repair replaced a member's seeded state by a donor's](repair-overwrites-own-seeded.md) | Fixed |
 | 1 | [A repair with no room for its copy overwrote the last state](repair-without-copy-loses-the-run.md) | Fixed |
@@ -245,12 +247,14 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
+| 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Open |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
 | 2 | [`recover` and `pull` took a last survivor's flipped state, although its own seal contradicted it](last-survivor-contradicts-its-seal.md) | Fixed |
 | 2 | [`recover` and `pull` took a standby's suspect copy in silence, once the members had died](suspect-standby-passes-for-sound.md) | Fixed |
+| 2 | [`recover` took a newcomer whose `apply` had never been compared](recover-takes-an-untried-apply.md) | Fixed |
 | 3 | [A `Replica` with a flipped bit slows a pull, or ends a join, while it evaluates](busy-flipped-donor-gives-no-root.md) | Open |
 | 3 | [A flip inside `apply` stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Limit |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
@@ -401,6 +405,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [`worker.save` deleted files that `pull --keep` had been told to keep](save-deletes-kept-checkpoints.md) | Fixed |
 | 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
 | 2 | [A Replica that is founded again after empty steps begins an unrelated run](second-found-after-empty-steps.md) | Fixed |
+| 2 | [A crash as a forced founder began brought the undone run back](crash-drops-a-forced-undo.md) | Fixed |
 | 2 | [A crash between two renames could leave no `FILE`](crash-leaves-no-file.md) | Fixed |
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
@@ -452,6 +457,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [After a move, six saves thinned out nearly all of the history](moved-bucket-loses-its-history.md) | Fixed |
 | 2 | [After going back, a requeue advised the state that was given up](requeue-after-going-back-advises-the-bad-state.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
+| 2 | [An error between a step and its check left no rescue file](error-before-a-steps-check-leaves-no-file.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
 | 2 | [An unattended restart preferred NaN to a sound checkpoint](restart-prefers-a-nan-checkpoint.md) | Fixed |
 | 2 | [An undo on a worker that had missed the last handover was dropped in silence](undo-to-an-earlier-handover-is-dropped.md) | Fixed |
@@ -512,6 +518,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
 | 2 | [`scancel --full --signal=TERM` killed the workers unsaved](slurm-full-term-kills-workers-unsaved.md) | Fixed |
 | 2 | [`should_found` was true beside a live run whose certificates had expired](founder-ignores-an-expired-run.md) | Fixed |
+| 2 | [`sys.exit(0)` deleted the file of a step that had reached nobody](good-exit-deletes-the-heirs-file.md) | Fixed |
 | 2 | [`sys.exit` or Ctrl-C during `apply` left no rescue file](exit-in-apply-leaves-no-file.md) | Fixed |
 | 2 | [`sys.exit` with an error left no rescue file if the worker was never closed](unclosed-exit-is-not-seen.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
@@ -520,6 +527,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
+| 3 | [A forced worker in a closed job spun in silence beside another run](forced-worker-spins-beside-another-run.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
@@ -593,6 +601,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [`revoke` always failed if its list had a hidden member or a waiting machine](revoke-fails-for-a-listed-address.md) | Fixed |
 | 4 | [`revoke` failed although all had confirmed, if a member's advertised address was out of reach](revoke-fails-through-a-tunnel.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
+| 4 | [`sys.exit` waited for another thread's `apply`, although no file could follow](exit-waits-for-a-daemon-threads-apply.md) | Fixed |
 
 ## Training
 
@@ -667,7 +676,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A lone replacement with 100 times the rate passed for having the run's schedule](mistyped-rate-has-the-runs-digest.md) | Fixed |
 | 2 | [A lone survivor's run ends without the batches on which others died by chance](run-ends-with-owed-samples.md) | Closed |
 | 2 | [A mask in a trained parameter stopped or ruined a DiLoCo run](mask-in-a-trained-parameter.md) | Fixed |
-| 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Limit |
+| 2 | [A moderate fault passes the screening, and without a sampler a rare sample is clipped](screening-sees-only-sizes.md) | Closed |
 | 2 | [A new function in a `MultiplicativeLR` went on from the old one's rate](new-function-is-not-replayed.md) | Fixed |
 | 2 | [A new rate for one group undid a plateau's reductions in all](new-rate-undoes-a-plateau.md) | Fixed |
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
@@ -701,6 +710,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A stage under Replica never got the batches that a DiLoCo had leased](next-stage-forgets-leased-batches.md) | Fixed |
 | 2 | [A streaming `join` returns with a flipped bit that it has already found](join-returns-before-a-known-repair.md) | Fixed |
 | 2 | [A streaming checkpoint of 22d16f27 did not restore into its own tied model](old-checkpoint-of-tied-weights-is-refused.md) | Fixed |
+| 2 | [A streaming drain could end while a trainer still had work to send](drain-ends-with-work-unsent.md) | Fixed |
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
@@ -736,6 +746,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [An outage costs sound samples, if `collate_fn` drops unreadable ones and needs at least two](dropping-collate-that-needs-two-hides-an-outage.md) | Fixed |
 | 2 | [An outage of one server, or behind a slow cache, cost sound samples](small-or-slow-outage-skips-data.md) | Fixed |
 | 2 | [An outer setting that was taken out of the program stayed in force](removed-outer-setting-stays.md) | Fixed |
+| 2 | [At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise](two-bits-move-masked-weights.md) | Open |
 | 2 | [Beside large masks, streaming gave and saved buffers as they were at the start](masks-starve-the-other-buffers.md) | Fixed |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
 | 2 | [Concatenated notes blamed only the last sample](joined-notes-overwrite-each-other.md) | Fixed |
@@ -743,7 +754,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
 | 2 | [Failures that had outlasted one wait hid later outages for good](mended-data-hides-later-outages.md) | Fixed |
-| 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Limit |
+| 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Fixed |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
@@ -800,6 +811,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`betas` stayed where `CyclicLR` had left them once it was replaced](betas-stay-after-cyclic.md) | Fixed |
 | 3 | [A DiLoCo run whose trainers all hung looked healthy](hung-diloco-run-looks-healthy.md) | Fixed |
 | 3 | [A DiLoCo worker that had missed a round crashed if its loop called `unscale_`](paused-worker-cannot-unscale.md) | Fixed |
+| 3 | [A bad batch was tried for ever if only one worker was not held back](bad-batch-waits-for-a-held-witness.md) | Fixed |
+| 3 | [A batch that ruined the weights at a round's end was never blamed](ruinous-batch-is-never-reported.md) | Fixed |
 | 3 | [A buffer of packed four-bit floats crashed the adapter](packed-buffer-crashes-found.md) | Fixed |
 | 3 | [A buffer that resizes itself crashed the first forward pass under DiLoCo](resizing-buffer-crashes-under-diloco.md) | Fixed |
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
@@ -816,6 +829,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
 | 3 | [A new batch size came late, or left batches of one sample](restore-cuts-batches-into-scraps.md) | Fixed |
 | 3 | [A pause or a long first step took half the state again, which nothing budgeted](pause-takes-unbudgeted-memory.md) | Fixed |
+| 3 | [A rank that exits with an error passed for one that has left in order](rank-that-exits-with-an-error-passes-for-orderly.md) | Fixed |
+| 3 | [A rare sample whose batch had once failed got every worker held back](rare-sample-that-failed-holds-everybody.md) | Fixed |
 | 3 | [A replacement's work counted in no sync for up to 64 steps](replacement-idle-for-half-a-round.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
@@ -855,10 +870,11 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 3 | [`save` ended a streaming worker that could have been repaired](save-ends-a-worker-that-could-be-repaired.md) | Fixed |
+| 4 | [A handover before the first step made the next run skip some](handover-at-step-zero-adds-steps.md) | Fixed |
 | 4 | [A restore into a portable optimizer dropped settings in silence](portable-restore-drops-settings.md) | Fixed |
 | 4 | [A sound streaming worker was named as held back](sound-worker-is-named-as-held-back.md) | Fixed |
 | 4 | [A streaming standby that gave up its wait for batches reported step 0](standby-that-gives-up-reports-step-0.md) | Fixed |
-| 4 | [A streaming worker that is paused near the end may report a later last step](paused-worker-ends-at-another-step.md) | Open |
+| 4 | [A streaming worker that was paused near the end could report a later last step](paused-worker-ends-at-another-step.md) | Fixed |
 | 4 | [A third party's optimizer is refused on unlike machines, though its bits agree](third-partys-optimizer-needs-probe-off.md) | Limit |
 | 4 | [A write through `.data` that every worker made might never raise](data-write-on-every-worker-is-not-refused.md) | Fixed |
 | 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
@@ -866,7 +882,6 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
 | 4 | [After a restore with a new batch size, streaming's last round leaves short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
-| 4 | [At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise](two-bits-move-masked-weights.md) | Open |
 | 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
