@@ -1,4 +1,4 @@
-"""Reads the sampler's state as 3bb0b7c and earlier releases stored it, with a dict for a batch."""
+"""Reads the older form of the sampler's state, which has a dict for each batch."""
 
 from __future__ import annotations
 

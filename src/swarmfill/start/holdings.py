@@ -87,7 +87,7 @@ class Holdings:
             except (OSError, ValueError) as error:
                 raise SwarmfillError(f"{path}: {error}. Mend it, or move it away.") from None
             force = note.force if note and path in own else None
-            # 22d16f27 marks a note only as no longer pending, and records no saves.
+            # An older note is marked only as no longer pending, and has no record of saves.
             is_unsaved = note and (note.used or note.pending) and not notes.has_saved(folder, note)
             is_last = is_unsaved or (note and note.pending and path in own)
             state = state if is_last else replace(state, role="old copy")

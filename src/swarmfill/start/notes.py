@@ -269,7 +269,7 @@ def _read(path: Path) -> Note | None:
         raise ConfigError(
             f"{path} is damaged: {error}. Move {path.parent} away, and this worker joins as usual."
         ) from None
-    if note.forced and note.pending and not note.force:  # As 22d16f27 wrote it.
+    if note.forced and note.pending and not note.force:  # An older note has only the flag.
         line = line_of(note.origin)
         descent = Descent(f"{note.term:016x}"[-16:], 0, (line,))
         return replace(note, force=Force(note.term, descent, {line: note.descent.generation}))

@@ -84,7 +84,7 @@ class Voter:
             return self._hearing(answer.ballot, bool(answer.name), wall_s)
         if self.note.is_provisional:
             return self
-        named = self.note.naming(answer.name, answer.term)  # A founder of 22d16f27, after an undo.
+        named = self.note.naming(answer.name, answer.term)  # An older founder sends no ballot.
         return self._hearing(wire.Ballot(answer.name, named, True), True, wall_s)
 
     def asked(self, request: wire.AskEmpty, asker: str, now_s: float, wall_s: float) -> Voter:

@@ -250,7 +250,7 @@ def _evaluated(
 def _earlier_files(
     notes: Mapping[str, Any], weights: Mapping[str, torch.Tensor]
 ) -> dict[str, Any] | None:
-    """028297a noted the `config` of any module, also of one that only holds the model."""
+    """Older notes hold just the `config`, perhaps of a module that only wraps the model."""
     if CONFIGURATION not in notes:
         return None
     architecture, text = notes[CONFIGURATION]

@@ -43,7 +43,7 @@ class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     version: int = VERSION
     saved_at_s: float
     begun_at_s: float = 0.0
-    """By the server's clock. A manifest of 22d16f27 lacks it."""
+    """By the server's clock. Older manifests lack it."""
     objection: str = ""
     """Why its writer found that it must not become the current checkpoint, if it did."""
     disputed: bool = False

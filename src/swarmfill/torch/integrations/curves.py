@@ -39,7 +39,7 @@ def curve_of(scheduler: LRScheduler, length: int) -> Curve:
 
 
 def has_new_length(scheduler: LRScheduler, saved: Curve | None, length: int) -> bool:
-    """Whether it is made for this `length`. Checkpoints up to 22d16f27 have no `saved` curve."""
+    """Whether it is made for this `length`. Older checkpoints hold no `saved` curve."""
     if saved is None:
         return any(map(_seems_new, stepping.phases(scheduler)))
     if saved[0] == length and isinstance(scheduler, LAMBDAS):

@@ -1,4 +1,4 @@
-"""Reads the checkpoint folders of 3bb0b7c, which kept its marks and copies inside them."""
+"""Reads the older form of checkpoint folder, which has its marks and copies inside it."""
 
 from __future__ import annotations
 

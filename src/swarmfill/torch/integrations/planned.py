@@ -225,7 +225,7 @@ class PlannedReplica(Replica):
         paces = self.state.notes["paces"]
         for at, scheduler in enumerate(self._schedulers.values()):
             by_step, rate = self._plan.paces[at]
-            # The checkpoints of 028297a do not say what their pace was.
+            # The oldest checkpoints hold no `paces`.
             old = (False, None) if saved is None else saved[at] if at < len(saved) else paces[at]
             if by_step or old[0] or old == paces[at]:
                 continue

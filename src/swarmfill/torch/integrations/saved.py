@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 
 
 class _Counts(NamedTuple):
-    """028297a saved only the first three, 3bb0b7c the first six, and 22d16f27 the first eight."""
+    """Older checkpoints hold only the first three, six or eight of these fields."""
 
     step: int
     epoch_step: int

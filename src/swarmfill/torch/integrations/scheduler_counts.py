@@ -20,7 +20,7 @@ class SchedulerCount:
     def found(self, step: int, saved: Sequence[Any] | None, others: Sequence[int]) -> None:
         """The count goes on from the `saved` one, or from one that the loop could work out.
 
-        Checkpoints up to 22d16f27 have none, and theirs may lack any number of skipped batches.
+        Older checkpoints have none, and their count may lack any number of skipped batches.
         """
         self._starts = [(step, each, each) for each in (step, *others)]
         self._starts.append((saved[0], saved[1], saved[1]) if saved else (step, 0, step))

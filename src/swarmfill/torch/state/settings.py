@@ -41,10 +41,10 @@ _PROGRESS = frozenset(
 )
 """The keys under which PyTorch's schedulers and scaler count."""
 _MORE = "swarmfill"
-"""No object has this name. The record's entry under it is missing up to commit 3bb0b7c."""
+"""No object has this name. Older records have no entry under it."""
 _UNRECORDED = "in the checkpoint, which does not say what its run began with"
 _FUNCTIONS = f"functions in {sys.implementation.cache_tag}"
-"""Each Python compiles them in its own way. The record lacks them up to commit 22d16f27."""
+"""Each Python compiles them in its own way. Older records hold no digests of them."""
 _LONGEST_LIST = 4096
 
 

@@ -16,7 +16,7 @@ _STEP = f"{CHECKPOINTED}."
 
 
 def upgraded(description: Description) -> Description:
-    """Up to commit 028297a, names held the steps that `checkpoint_wrapper` adds to a path."""
+    """Older checkpoints' names hold the steps that `checkpoint_wrapper` adds to a path."""
     names = (spec.name for spec in description.tensors)
     encoded = description.values, description.seeded
     if not (any(_STEP in name for name in names) or any(_STEP.encode() in e for e in encoded)):

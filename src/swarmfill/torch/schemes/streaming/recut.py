@@ -1,6 +1,6 @@
 """Restores a streaming checkpoint whose weights were cut into another number of parts.
 
-One of 22d16f27 may also hold weights that are tied by their memory under each of their names.
+An older one may also hold a weight that is tied by its memory once under each of its names.
 """
 
 from __future__ import annotations
