@@ -64,7 +64,7 @@ A model that had written none of this tried it on real workers. No release had t
 | --- | --- |
 | A flip that the next update rounded away stopped the whole group. That worker still called itself changed, so its root, which was everybody's, counted as damaged. The deleted guesses had hidden this. | Such a claim taints no root that a compared and unchanged worker has. |
 | After a block, the state was published without its seal. So `pull` saved half an edit from a lone worker whose block had raised. | The seal outlasts the block. |
-| Under streaming, an evaluation that assigned to `data`, as a safe merge or `model.half()` does, stopped its worker or a pair, even with `undo=True`. The sync thread had followed the tensor to its new memory. | That thread reads the memory that the tensors had at the trainer's last `commit`. |
+| Under streaming, an evaluation that assigned to `data`, as a safe merge or `model.half()` does, stopped its worker or a pair, even with `undo=True`. The sync thread had followed the tensor to its new memory. | That thread reads the memory that the tensors had at the trainer's last `commit`, which refuses another dtype or shape. |
 | `undo=True` left a replaced Parameter in the model, outside the replicated state. | It puts the old object back. |
 | A joiner that got its rank just after a streaming edit tied with the editor, and both stopped. | Only a sole trainer can make that edit, so every copy without it is outdated. |
 

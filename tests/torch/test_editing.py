@@ -202,14 +202,16 @@ def test_frozen_weights_may_get_other_memory_for_an_evaluation(configs, tmp_path
     assert all((each == 1).all() for each in (tuned.frozen, *map(frozen_in, files)))
 
 
-def test_but_not_for_good_unless_that_is_declared(configs):
+@pytest.mark.parametrize("kind", [torch.float32, torch.float16])
+def test_but_not_for_good_unless_that_is_declared(configs, kind):
     tuned = Tuned("streaming")
     with (
         pytest.raises(NotReproducible, match=r"0\.weight"),
         tuned.replica.found(configs[0]) as worker,
     ):
         tuned.train(worker, 4)
-        tuned.frozen.data = tuned.frozen * 3
+        tuned.frozen.data = (tuned.frozen * 3).to(kind)
+        tuned.model[0].forward = lambda given: given
         tuned.train(worker, 10_000)
 
 
@@ -219,6 +221,21 @@ def test_a_parameter_that_an_evaluation_has_replaced_comes_back(configs):
     with tuned.replica.found(configs[0]) as worker, worker.editing(undo=True):
         tuned.model[0].weight = nn.Parameter(tuned.frozen * 3, requires_grad=False)
     assert tuned.model[0].weight is tuned.frozen
+
+
+@each_scheme
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_one_that_stays_replaced_is_refused_since_the_group_keeps_the_old(
+    configs, folder, scheme, is_declared
+):
+    tuned, refused = Tuned(scheme), pytest.raises(NotReproducible, match=r"0\.weight' was replaced")
+    with refused, tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        with worker.editing() if is_declared else contextlib.nullcontext():
+            tuned.model.load_state_dict({"0.weight": tuned.frozen * 3}, strict=False, assign=True)
+        tuned.train(worker, not is_declared)
+    (file,) = rescue_files(folder)
+    assert not is_marked(file) and (frozen_in(file) == 1).all()
 
 
 def test_a_joiner_that_gets_its_rank_just_after_a_streaming_edit_takes_it(configs):

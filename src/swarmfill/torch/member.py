@@ -218,6 +218,7 @@ class Worker:
 
     def _commit(self, loss: float | None, weight: float) -> Commit:
         with self._committing():
+            self._training.state.require_unreplaced()
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
                 return dataclasses.replace(self._training.discard(self.core), used=False)
             try:
@@ -239,6 +240,7 @@ class Worker:
         try:
             with self._training.editing(self.core, undo):
                 yield
+            self._training.state.require_unreplaced()
         except NotReproducible:
             self.close()
             raise

@@ -163,9 +163,12 @@ class Controls:
         if self._is_editing:
             raise ValueError("Leave the `editing` block first. Nothing was changed.")
 
-    def require_unedited(self) -> None:
-        """For a trainer that commits beside its sync thread, and so has ended any swap."""
-        self._engine.require_unedited()
+    def require_unedited(self, changed: Sequence[str] = ()) -> None:
+        """For a trainer that commits beside its sync thread, and so has ended any swap.
+
+        It may know of `changed` tensors itself.
+        """
+        self._engine.require_unedited(changed)
 
     def note_seeded(self) -> None:
         """A standby's load is complete, so a later change of its seeded state is the program's."""

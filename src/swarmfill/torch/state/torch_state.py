@@ -186,6 +186,13 @@ class TorchState:
             if self.tensors[name] is tensor and type(tensor) in (torch.nn.Parameter, torch.Tensor)
         }
 
+    def reformed(self) -> list[str]:
+        """The tensors that have had another dtype or shape since `pin`."""
+        pairs = ((name, self.tensors[name], old) for name, old in self._pinned.items())
+        return [
+            name for name, new, old in pairs if (new.dtype, new.shape) != (old.dtype, old.shape)
+        ]
+
     def unpin(self) -> None:
         self._pinned = {}
 
@@ -317,6 +324,9 @@ class TorchState:
 
     def require_unmoved(self) -> None:
         self._weights.require_unmoved()
+
+    def require_unreplaced(self) -> None:
+        self._weights.require_unreplaced()
 
     def require_values(self) -> None:
         """Raises `ConfigError` for what was built on the meta device and has not been loaded."""

@@ -9,9 +9,10 @@ from fnmatch import fnmatchcase
 from typing import Any
 
 import torch
+from torch.nn.modules import module as hooks
 from torch.nn.parallel import DistributedDataParallel
 
-from swarmfill.errors import ConfigError, UnsupportedValue
+from swarmfill.errors import ConfigError, NotReproducible, UnsupportedValue
 from swarmfill.state.layout import Tensor, require_same
 from swarmfill.torch.memory import assign
 from swarmfill.torch.state.meta import Unset
@@ -27,6 +28,9 @@ class Weights:
 
     What is on the meta device gets memory on `device`. `local` is for `FirstBuffers`.
     """
+
+    _registrations = 0
+    """How often any module has been given a parameter or a child."""
 
     def __init__(
         self,
@@ -70,7 +74,7 @@ class Weights:
             raise ConfigError(f"constant_buffers: no buffer matches {min(unmatched)!r}")
         self._require_nothing_else(model)
         self._require_small_buffers()
-        self._forms = self._parameter_forms()
+        self._checked_at, self._forms = self._registrations, self._parameter_forms()
 
     @property
     def buffer_slots(self) -> Mapping[str, tuple[torch.nn.Module, str]]:
@@ -85,6 +89,23 @@ class Weights:
                 f"{name!r} was replaced, or moved to another device or dtype, after the model was "
                 "handed over. Nothing has changed. Do that before making the optimizer."
             )
+
+    def require_unreplaced(self) -> None:
+        """For a member. It walks the model only after some module has registered something."""
+        if self._checked_at == (count := self._registrations):
+            return
+        for name, (now, *_) in self._parameter_forms().items():
+            if name in self._forms and self._forms[name][0] != now:
+                raise NotReproducible(
+                    f"{name!r} was replaced by another Parameter, which the group does not "
+                    "replicate, so this worker has left. Write into the old one, inside "
+                    "`with worker.editing():`, and do not load with `assign=True`."
+                )
+        self._checked_at = count
+
+    @classmethod
+    def note_registration(cls, *_: object) -> None:
+        cls._registrations += 1
 
     def copy_seeded(self) -> dict[str, Any]:
         return {
@@ -162,6 +183,11 @@ class Weights:
             if id(value) not in known and not key.endswith("_extra_state"):
                 reason = "it is in the state dict, but is no parameter, buffer or extra state"
                 raise UnsupportedValue(f"model.{key}", reason)
+
+
+# They stay, since a change to PyTorch's tables of hooks fails any thread that is building a model.
+hooks.register_module_parameter_registration_hook(Weights.note_registration)
+hooks.register_module_module_registration_hook(Weights.note_registration)
 
 
 def require_no_inner_ddp(model: torch.nn.Module) -> None:

@@ -267,7 +267,7 @@ class LocalTraining(Scheme, Generic[S]):
         assert self._sync_thread
         self._sync_thread.await_repair()
         seals, model = self.state.seals, self._model
-        self._pin()
+        self._follow(core)
         if not undo:
             self._require_only_trainer()
         if seals and not undo:
@@ -286,6 +286,11 @@ class LocalTraining(Scheme, Generic[S]):
             else:
                 stack.callback(self._pin)
             yield
+
+    def _follow(self, core: api.Worker) -> None:
+        """No swap is under way, so what the model's tensors are now is meant to stay."""
+        core.controls.require_unedited(self.state.reformed())
+        self._pin()
 
     def _require_only_trainer(self) -> None:
         if self._core.size > 1:
@@ -338,8 +343,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._wrappers.check(self._model)
         assert self._sync_thread
         self._sync_thread.await_repair()
-        self._pin()
-        core.controls.require_unedited()
+        self._follow(core)
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)
