@@ -10,6 +10,7 @@ from swarmfill.checkpoint import salvage, saving
 from swarmfill.group.node.status import GroupStatus, Traffic
 from swarmfill.group.paxos.recovery import Survivor
 from swarmfill.ops import survey as surveying
+from swarmfill.roots import Lineage
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from tests.checkpoint.donors import donor, noise  # noqa: F401
@@ -56,6 +57,15 @@ def test_what_a_person_might_choose_is_saved(held, saved):
     ]
     found = salvage._contenders(survivors, None)
     assert ["".join(each.agreeing) + "?" * bool(doubt) for each, doubt in found] == saved
+
+
+@pytest.mark.parametrize("names", ["a", "ab"])
+@pytest.mark.parametrize("matched", [4, 5])
+def test_newcomers_are_in_doubt_once_their_apply_has_run_uncompared(names, matched):
+    terms = "run", False, False, "majority", 5, (5, b"x")
+    survivors = [Survivor(name, *terms, lineage=Lineage(matched=matched)) for name in names]
+    ((_, doubt),) = salvage._contenders(survivors, None)
+    assert bool(doubt) == (matched == 4)
 
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
