@@ -98,3 +98,16 @@ def test_a_stable_standby_that_is_promoted_completes_the_founding():
     world.workers["y"].promote()
     take_steps(world, 3)
     assert {*view(world).ranked} == {"w0", "a", "y"}
+
+
+@pytest.mark.parametrize("goes", [World.leave, World.kill])
+def test_a_founding_member_may_go_just_after_it_has_come(goes):
+    world = gathering(4, ["w1"])
+    world.join(Host("w2"), ("w0",))
+    run_briskly_until(world, lambda: "w2" in view(world).members)
+    goes(world, "w2")
+    run_briskly_until(world, lambda: "w2" not in view(world).members)
+    for name in ("w3", "w4"):
+        world.join(Host(name), ("w0",))
+    world.run_until(lambda: len(world.checker.step_times) > 3, "the run did not start")
+    assert {*view(world).ranked} == {"w0", "w1", "w3", "w4"}

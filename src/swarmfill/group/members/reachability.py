@@ -168,12 +168,12 @@ class Reports:
         )
 
     def untried(self, members: Iterable[Member]) -> set[str]:
-        """The members that may yet prove undialable. Left with the votes, they might not reach each
-        other, and could then not hand them back."""
-        view = self._context.view
-        new = {each.name for each in members if view.members.get(each.name) != each}
+        """Those of `members` that may yet prove undialable. Left with the votes, they might not
+        reach each other, and could then not hand them back."""
+        view, recent = self._context.view, self._admitted_within(_TRIAL_S)
+        new = {x.name for x in members if x.name in recent or view.members.get(x.name) != x}
         seated = view.voters if all(view.members[name].stable for name in view.voters) else ()
-        return (new | self._admitted_within(_TRIAL_S)) - {*seated}
+        return new - {*seated}
 
     def awaited(self, founders: Collection[Member]) -> bool:
         """Whether the run's start has to wait for a knock. Of two founders only one votes."""
