@@ -40,6 +40,20 @@ Rates are rounded to steps of 0.8% before they are hashed, so that another math 
 
 A recipe names the unit that its schedule goes by, and may hold any number of spans. So a schedule that follows the samples can be recorded in the same way.
 
+## Functions that do more than compute
+
+The first version called every function at all those steps. An independent test, by a model, found what that does to programs that 87b1b0e9 trains. One that also sets a layer's dropout left it at step 4 million's value,
+one that sets a flag past its last step ended the training before it began, and one that reads a clock or an iterator got equal workers refused.
+
+| option | result |
+| --- | --- |
+| Say in the manual that it must depend on the step alone | Such programs would go wrong in silence. |
+| Call it in a forked child | Its logs and files would still be written, and a trainer's fork is slow. |
+| Stop it at its first write, with a profiling hook | The hook would also stop a signal's handler or a finalizer. |
+| **Read its code first, with all that it names** | It is called only if nothing there writes, and each callable is a Python function or a known harmless one. A wrong guess leaves only the base rate to compare. |
+
+The same holds for a `get_lr` of the program's. A scheduler with its own `step` must write to itself, so its code is not read. If it prints, its copy does too.
+
 ## Rates that the loop sets
 
 They cannot be known beforehand, and the optimizer's rate is then wherever the loop left it. A rate that was set outside a run counts as the base rate, until a step has been taken at another. One that came with a used optimizer's state,

@@ -1,10 +1,19 @@
 """What counts as the same inner optimizer, rates and schedule, with no group."""
 
+import argparse
 import copy
+import functools
+import itertools
+import logging
 import math
+import random
+import sys
+import threading
+import time
 import warnings
 
 import msgspec
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -19,7 +28,7 @@ from swarmfill.torch import optim
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.schemes.local import curves
 from swarmfill.torch.schemes.local.recipes import RecipeReader
-from tests.torch.schedulers import SCHEDULERS, third
+from tests.torch.schedulers import SCHEDULERS, third, warmed
 
 LOSS_DRIVEN = ("ReduceLROnPlateau", "reduce_lr_on_plateau", "greedy")
 
@@ -114,9 +123,91 @@ def test_a_cooldown_that_begins_elsewhere_is_named_long_before():
 def test_a_function_that_is_slow_at_late_steps_is_compared_as_far_as_there_is_time(monkeypatch):
     run, asked = of(schedule=cosine), []
     monkeypatch.setattr(curves, "_BUDGET_S", -1)
+    monkeypatch.setattr(curves, "only_compute", lambda _: True)  # This one is to be watched.
     own = of(schedule=lambda each: stock.LambdaLR(each, lambda t: asked.append(t) or 1))
     assert max(asked) < recipe.POINTS and own.curve and not own.difference(of())
     assert not of(schedule=cosine).difference(run)
+
+
+def with_effects():
+    """Schedules that do more than give a rate, and what would show that they were called."""
+    layer, seen, rates, notes, stop = nn.Dropout(), [], itertools.count(1), {}, threading.Event()
+    temperature, latest = torch.zeros(()), 0
+
+    def sets_dropout(step):
+        layer.p = step / 1000
+        return 1.0
+
+    def remembers(step):
+        nonlocal latest
+        latest = step
+        return 1.0
+
+    def takes_notes(step):
+        notes["step"] = step
+        return 1.0
+
+    class Logging(stock.LRScheduler):
+        def get_lr(self):
+            print(self.last_epoch)
+            return self.base_lrs
+
+    functions = {
+        "dropout": sets_dropout,
+        "through another": lambda step: sets_dropout(step) / 2,
+        "variable": remembers,
+        "dict": takes_notes,
+        "list": lambda step: seen.append(step) or 1.0,
+        "tensor": lambda step: float(temperature.fill_(step)) + 1,
+        "iterator": lambda step: 1 / next(rates),
+        "flag": lambda step: 1.0 if step < 1000 else stop.set() or 0.0,
+        "exit": lambda step: 1.0 if step < 1000 else sys.exit(),
+        "print": lambda step: print(step) or 1.0,
+        "log": lambda step: logging.getLogger("train").warning("%d", step) or 1.0,
+        "dice": lambda step: random.uniform(0.9, 1.1),
+        "clock": lambda step: 1 - time.monotonic() % 1,
+    }
+    made = {name: functools.partial(stock.LambdaLR, lr_lambda=f) for name, f in functions.items()}
+    made["get_lr"] = Logging
+    made["in phases"] = lambda each: warmed(each, stock.LambdaLR(each, sets_dropout))
+    made["cyclic"] = lambda each: stock.CyclicLR(each, 1e-4, 1e-3, scale_fn=sets_dropout)
+    return made, lambda: repr((layer.p, seen, rates, notes, stop.is_set(), temperature, latest))
+
+
+@pytest.mark.parametrize("name", with_effects()[0])
+def test_a_function_that_does_more_than_compute_is_not_called(name, capsys, caplog):
+    schedules, effects = with_effects()
+    first, second = (built(schedule=schedules[name]) for _ in range(2))
+    before, _ = (effects(), len(caplog.records), random.getstate()), capsys.readouterr()
+    run, own = (reader(*each).read(0) for each in (first, second))
+    assert (effects(), len(caplog.records), random.getstate()) == before
+    assert not capsys.readouterr().out and not own.difference(run)
+    assert name == "cyclic" or of(rate=21e-4, schedule=schedules[name]).difference(run)
+
+
+def test_a_function_that_only_computes_is_compared_however_it_is_written():
+    def written(length):
+        args, table = argparse.Namespace(steps=length), [1 - t / length for t in range(length)]
+        settings, array = {"steps": length}, np.array(table)
+
+        def checked(step):
+            if step > args.steps:
+                raise ValueError(f"step {step} is past the end")
+            return min(1, np.clip(1 + np.cos(np.pi * step / settings.get("steps")), 0, 2))
+
+        def halving(step):
+            return 0.5 ** sum(step > each * length for each in (0.3, 0.6))
+
+        return checked, halving, lambda step: table[step], lambda step: array[step].item()
+
+    for functions in zip(written(600), written(600), written(720), strict=True):
+        run, same, other = (of(schedule=lambda o, f=f: stock.LambdaLR(o, f)) for f in functions)
+        assert not same.difference(run) and other.difference(run)
+
+
+def test_a_recipe_does_not_vouch_for_a_rate_that_only_an_uncalled_function_gives():
+    own = reader(*built(rate=1.0, schedule=with_effects()[0]["list"]))
+    assert own.read(0) and not own.covers([0.3])
 
 
 def test_a_scheduler_that_steps_something_else_too_is_not_run():

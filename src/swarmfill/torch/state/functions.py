@@ -28,8 +28,16 @@ class _Unknown(Exception):
 def digest(functions: list[Any]) -> bytes | None:
     """Of their code, and of the values that it names. An object's other attributes do not count.
 
-    It is None if a variable is yet to be set, or if they lead to too much.
+    It is None if what they reach is not known.
     """
+    with warnings.catch_warnings(action="ignore"):
+        if (found := reached(functions)) is None:
+            return None
+        return xxh3_64_digest(ascii(list(map(_value_of, found))).encode())
+
+
+def reached(functions: list[Any]) -> list[Any] | None:
+    """Their code and all that it names. None if a variable is yet to be set, or it is too much."""
     names: list[str] = []
     with contextlib.suppress(_Unknown), warnings.catch_warnings(action="ignore"):
         while True:  # A name may lead to a method, and so to more names.
@@ -37,7 +45,7 @@ def digest(functions: list[Any]) -> bytes | None:
             codes = [each for each in found if isinstance(each, types.CodeType)]
             used = {n for code in codes for n in code.co_names + code.co_consts if type(n) is str}
             if used <= set(names):
-                return xxh3_64_digest(ascii(list(map(_value_of, found))).encode())
+                return found
             names = sorted(used.union(names))
     return None
 

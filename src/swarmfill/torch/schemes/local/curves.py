@@ -23,6 +23,7 @@ from torch.optim.lr_scheduler import (
 )
 
 from swarmfill.outer.recipe import SPANS, span
+from swarmfill.torch.state.effects import only_compute
 from swarmfill.torch.state.replay import RATES
 
 Rates = NDArray[np.float64]
@@ -37,6 +38,10 @@ _CONTAINERS = list, dict, set, deque, Counter
 
 class _Unknown(Exception):
     pass
+
+
+class _HasEffects(Exception):
+    """The program's code may do more than give a rate, so only its own steps may run it."""
 
 
 def rate_of(value: Any) -> float:
@@ -112,6 +117,10 @@ def _curve_of(scheduler: Any) -> _Curve:
     # One that works each rate out from the last, and has no closed form, is taken from the first.
     kind = next(each for each in type(own).__mro__ if "get_lr" in vars(each))
     rates = own._get_closed_form_lr if "_get_closed_form_lr" in vars(kind) else own.get_lr
+    held = (each for value in vars(scheduler).values() for each in _listed(value))
+    programs = [each for each in held if callable(each) and not _is_pytorchs(each)]
+    if not only_compute(programs if _is_pytorchs(kind) else [*programs, scheduler.get_lr]):
+        raise _HasEffects
     own._get_lr_called_within_step, own._is_initial = True, False
     for group in own.optimizer.param_groups:
         group["lr"] = group.get("initial_lr")
@@ -121,6 +130,14 @@ def _curve_of(scheduler: Any) -> _Curve:
         return np.array(list(map(float, rates())))
 
     return _compounded(at, _present(own)) if kind is MultiplicativeLR else at
+
+
+def _listed(value: Any) -> Sequence[Any]:
+    return value if type(value) in (list, tuple) else [value]
+
+
+def _is_pytorchs(value: Any) -> bool:
+    return getattr(value, "__module__", None) == LRScheduler.__module__
 
 
 def _compounded(after_one_step: _Curve, bases: Rates) -> _Curve:

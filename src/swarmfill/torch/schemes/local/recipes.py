@@ -72,7 +72,7 @@ class RecipeReader:
                 self._bases[at] = rate_of(group.get("lr"))
         curves = [self._curve(*each) for each in zip(self._curves, self._bases, strict=True)]
         pairs = zip(self._bases, curves, strict=True)
-        self._highest = [float(curve.max(initial=base)) for base, curve in pairs]
+        self._highest = [_highest(curve, base) for base, curve in pairs]
         used, levels = set(self._group_of), list(map(_levels, curves))
         bases = [self._bases[at] for at in used]
         are_known = bool(bases) and not any(map(math.isnan, bases))
@@ -109,6 +109,11 @@ def _first(optimizer: Optimizer, group: Mapping[str, Any]) -> float:
     """Once an optimizer has been used, its rate may be anywhere on a schedule of the loop's."""
     rate, default = rate_of(group.get("lr")), getattr(optimizer, "defaults", {}).get("lr")
     return math.nan if optimizer.state and rate != rate_of(default) else rate
+
+
+def _highest(curve: Rates, base: float) -> float:
+    """A base of 1 leaves the whole rate to the schedule, so it says nothing if that is unknown."""
+    return float(curve.max(initial=base)) if curve.size or base != 1 else 0.0
 
 
 def _levels(rates: Rates) -> NDArray[np.int32]:
