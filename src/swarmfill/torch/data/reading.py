@@ -15,7 +15,7 @@ from swarmfill.data.sampler import Batch
 
 
 class Probe(NamedTuple):
-    """Asks whether the storage answers. It fails if the data set raises or gives None."""
+    """Asks whether the storage answers. A None fails it, unless the data set filters."""
 
     batch: Batch
     collates: bool
@@ -56,6 +56,10 @@ class Split(NamedTuple):
         return [piece[at % len(piece)] for at in range(self.size)] if self.fills else piece
 
 
+class _GaveNone(LookupError):
+    """Ends a probe before `collate_fn`, which may refuse an empty batch."""
+
+
 class Reader(Dataset[Any]):
     """Stands between a `DataLoader` and its data set, of which each process has its own copy.
 
@@ -67,8 +71,10 @@ class Reader(Dataset[Any]):
         dataset: Any,
         collate: Callable[[Any], Any] | Split,
         start: Callable[[int], object] | None = None,
+        filters: bool = False,
     ) -> None:
         self._dataset, self._collate, self._start = dataset, collate, start
+        self._filters = filters
         self._epoch: int | None = None
 
     def start(self, worker_id: int) -> None:
@@ -78,6 +84,14 @@ class Reader(Dataset[Any]):
             self._start(worker_id)
 
     def __getitems__(self, request: Batch | Probe) -> Any:
+        try:
+            return self._loaded(request)
+        except _GaveNone:
+            if self._filters:
+                return None
+            raise
+
+    def _loaded(self, request: Batch | Probe) -> Any:
         """Collates too, since that may draw random numbers."""
         dataset, batch = self._dataset, request.batch if isinstance(request, Probe) else request
         if batch.epoch != self._epoch:
@@ -93,7 +107,7 @@ class Reader(Dataset[Any]):
             listed = zip(indices, samples if isinstance(samples, list) else (), strict=False)
             missing.update(pair for pair in listed if pair[1] is None)
             if missing and isinstance(request, Probe):
-                raise LookupError(f"the data set gave None for sample {batch[0]}")
+                raise _GaveNone(f"the data set gave None for sample {batch[0]}")
             return samples
 
         with seeded(batch.seed):
