@@ -11,6 +11,7 @@ A host could therefore run out of memory at its first evaluation, or while a joi
 
 **Fix.** A joiner that has taken no step has no work to keep. It now keeps no copy, and its first `commit` overwrites those parts just before the optimizer's step. A write to its weights before that commit can therefore be lost, and the manual says so.
 `found`, `join` and `standby` now require room for the copy, and for the pages of the state that they have yet to write.
+Those pages are asked for only once. The first version asked again after a failed join had written them, and so refused a retry that fitted.
 
 | one 7B part on one busy core, ms | keeping the copy | adding the difference | overwriting |
 | --- | --- | --- | --- |

@@ -1,5 +1,8 @@
 """What it takes to keep a trainer's work through the syncs that it misses."""
 
+import dataclasses
+from unittest import mock
+
 import pytest
 import torch
 
@@ -52,3 +55,24 @@ def test_a_host_with_no_room_for_a_pause_is_refused_before_any_training(
     monkeypatch.setattr("swarmfill.headroom.free_memory_bytes", lambda: needed_bytes)
     if how == "found":
         replica.found(configs[0]).close()
+
+
+def test_no_room_is_asked_for_pages_that_have_been_written(configs, monkeypatch):
+    """By a join that then failed, or with the model's weights for `reuse_state`."""
+
+    def build(**options):
+        model = torch.nn.Linear(2048, 2048, bias=False)
+        return StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), **options)
+
+    def leave_room_for(copies):
+        free_bytes = copies * 2 * 2048**2 + 5 * founder.update_bytes()
+        monkeypatch.setattr("swarmfill.headroom.free_memory_bytes", lambda: free_bytes)
+
+    with (founder := build()).found(configs[0]):
+        joiner = build(after_load=mock.Mock(side_effect=[ZeroDivisionError, None, None]))
+        with pytest.raises(ZeroDivisionError):
+            joiner.join(configs[1])
+        leave_room_for(1)
+        joiner.join(configs[1]).close()
+        leave_room_for(2)
+        build().join(dataclasses.replace(configs[2], reuse_state=True)).close()

@@ -228,7 +228,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return super()._join(config, on_progress)
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
-        require_room(self.update_bytes(), self._synced.room_bytes(founds=how is api.found_now))
+        has_weights = how is api.found_now or config.reuse_state
+        require_room(self.update_bytes(), self._synced.room_bytes(has_weights))
+        self._synced.is_budgeted = True
         with self._landing.entering():
             return super()._enter(how, config, **options)
 

@@ -64,6 +64,8 @@ class Synced(OuterState):
         to keep. `lock` guards it too."""
         self.is_untrained = False
         """The trainer has joined and taken no step, so its live weights hold nothing to keep."""
+        self.is_budgeted = False
+        """There was room for its own pages once. A join that has failed since may have taken it."""
         self.dropped: Collection[int] = ()
         """The syncs at which a trainer with no sampler drops its work, if it misses them."""
         self._offers: dict[int, Offer[torch.Tensor]] = {}
@@ -74,9 +76,10 @@ class Synced(OuterState):
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
 
-    def room_bytes(self, founds: bool) -> int:
+    def room_bytes(self, has_weights: bool) -> int:
         """The host memory that this will still take: `missed`, and its own unwritten pages."""
-        unwritten = 0 if self.syncs or not self.arrays else 1 if founds else 2
+        is_counted = self.syncs or self.is_budgeted or not self.arrays
+        unwritten = 0 if is_counted else 1 if has_weights else 2
         return (1 + unwritten) * sum(self.weights(at).nbytes for at in range(len(self.names)))
 
     def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
