@@ -46,8 +46,7 @@ step, so [the state's ancestry](bugs/fresh-model-displaces-a-checkpoint.md) does
 
 ## What changed in behavior
 
-- A forced worker in a closed job that could not found, because it saw another run, went back and forth between the two loops without a pause or
-  a word. It now stays in the vote, says why, and gives up after `founder_wait_s`.
+- A forced worker in a closed job no longer [spins between two loops](bugs/forced-worker-spins-beside-another-run.md).
 - The two loops had a voter each, so what one had heard was forgotten on the way to the other. There is now one.
 - A note that is removed while a founder looks ends that start with an error, on every path.
 - A bad `size` or `step` is refused before anything is asked or loaded.
@@ -58,8 +57,26 @@ step, so [the state's ancestry](bugs/fresh-model-displaces-a-checkpoint.md) does
 runs, or goes back unasked, or drops an operator's choice, or does not train again once everybody is back. Stories now also come without a
 closed list, and with crashes before and after each renaming or deletion of a file: at random in long stories, and at each one in turn in short ones.
 
-The crashes found [one bug](bugs/crash-drops-a-forced-undo.md). They do not cover a power cut that loses a write which was synced, or a crash of the
-first founder before any checkpoint exists.
+Others cut links and name rival founders. The crashes found [one bug](bugs/crash-drops-a-forced-undo.md). They do not cover a power cut that loses
+a synced write, or a crash of the first founder before any checkpoint exists.
+
+The first 3,000 seeds of the closed stories passed before the change and after it. Of the new kinds, about 1,200 stories were played. Three failed for
+faults of the modelled operator, which were mended.
+
+To see what the check is worth, 15 safeguards were taken out, one at a time:
+
+| fault | caught by |
+| --- | --- |
+| No votes are needed. There is no last look. Silence passes for an answer. A script's `found` overrules its note. | Stories, as a second run. |
+| The handover's copies are overlooked. A person's choice is not stored. | Stories, as going back unasked. |
+| A founder never passes its role on. | Stories, as a job that never starts. |
+| A used force is forgotten. | A crash at one write, as a dropped choice. |
+| A force never lapses. | One story in 68, so it is left to `test_notes.py`. |
+| A worker votes twice. A used note is kept. A claim is not confirmed. A machine votes after it has yielded to a claim. Later checkpoints do not end a vote. | No story in 50 or more. Each has a test of its own. |
+| A closed job stays in a vote that is over. | No story. It costs `founder_wait_s`, after which the restart goes to the list. |
+
+`tests/start/test_planted_faults.py` keeps the first eight. The stories miss the others because a second safeguard covers each in all but a narrow race.
+A worker that has voted twice, for example, must also be cut off from the first founder before it can join.
 
 ## Room for two more rules
 

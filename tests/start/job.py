@@ -12,6 +12,7 @@ import numpy as np
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.checkpoint import ancestry
+from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.descent import Descent, Origin, line_of
 from swarmfill.group.events import Handover, Stage, Standing
 from swarmfill.ops import handover as sidecar
@@ -235,6 +236,9 @@ class Job:
             try:
                 return self._program(name, self.config(name))
             except swarmfill.JoinRefused:
+                wait_for(asyncio.sleep(2))
+            except BadCheckpoint:  # The run's only member has lost its copy, and says so.
+                assert notes.read(self.notes(name)).size == 1
                 wait_for(asyncio.sleep(2))
 
     def _program(self, name, config):

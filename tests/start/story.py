@@ -237,6 +237,9 @@ class Story(Job):
         def all_train():
             return self.live and len(self.live.members) == len(self.names)
 
+        def has_stopped():
+            return any(each.has_stopped and each.members for each in self.runs.values())
+
         def question(words="did not know|Nothing tells"):
             return next((x for x in self.said.messages[since:] if re.search(words, x)), "")
 
@@ -250,7 +253,7 @@ class Story(Job):
                 await self._restores_by_hand(wanted)
             elif question():
                 await self._answer(question())
-            elif len(self.crashed) > crashes:
+            elif len(self.crashed) > crashes or (self.crashed[first_crash:] and has_stopped()):
                 await self._restarts_the_stopped()
             elif self.is_closed or self._is_vote_open():
                 break
