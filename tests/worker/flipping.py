@@ -1,5 +1,7 @@
 """A real group in which a bit can be flipped. Each trainer is a thread."""
 
+import contextlib
+import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +20,7 @@ class Run:
         self.keys = throwaway_run(folder, ["a", "b", "c"])
         self.states, self.peers, self.commits, self.jobs = {}, {}, {}, []
         self.flips, self.stop, self.threads = set(), threading.Event(), ThreadPoolExecutor(3)
+        self._last_step = math.inf
 
     def start(self, name, enter):
         state = self.states[name] = {"w": np.full(1000, 0.5, np.float32)}
@@ -36,10 +39,23 @@ class Run:
         with self.peers[name] as peer:
             worker = peer.wait() if isinstance(peer, swarmfill.Standby) else peer
             while not self.stop.wait(0.02):
+                if worker.step >= self._last_step:
+                    continue
                 if name in self.flips:
                     self.flips.remove(name)
                     self.states[name]["w"].view(np.uint32)[5] ^= 1 << 30
                 self.commits[name].append(worker.commit(self.gradient(name)))
+
+    @contextlib.contextmanager
+    def resting(self):
+        """Every member stands at one step."""
+        self._last_step = 0
+        self._last_step = last = max(each.step for each in self.peers.values()) + 2
+        self.wait(lambda: all(each.step >= last for each in self.peers.values()))
+        try:
+            yield
+        finally:
+            self._last_step = math.inf
 
     def gradient(self, name):
         return 1e-6 * (self.states[name]["w"] - 0.5)

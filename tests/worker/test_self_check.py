@@ -106,8 +106,10 @@ def test_a_misbuilt_newcomer_keeps_only_its_first_and_its_latest_file(run, folde
         def misbuilt(update, wrong=start):
             state["w"][:wrong] += 1
 
+        with run.resting():  # One that has to replay during its pull never has a state to keep.
+            spare = swarmfill.standby(state, misbuilt, config)
         with pytest.raises(swarmfill.NotReproducible):
-            swarmfill.standby(state, misbuilt, config).wait()
+            spare.wait()
     assert rescued(folder) == [1, 4]
 
 
