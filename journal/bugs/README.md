@@ -28,6 +28,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A standby lost the last step when the workers left in good order](standby-loses-last-step.md) | Fixed |
 | 1 | [A survivor that woke after `recover` stayed in the old run for good](late-waker-never-joins.md) | Fixed |
 | 1 | [A voter that came back from a short pause threw its vote away](returning-voter-gives-up-vote.md) | Fixed |
+| 1 | [A worker that went just after it had come ended a run that was still gathering](early-leaver-ends-a-founding.md) | Fixed |
 | 1 | [An orderly leave stopped the run while the heir was sending a gradient](leave-behind-a-slow-gradient-ends-run.md) | Fixed |
 | 1 | [Behind NAT, an evaluation on the only open member stopped the run for good](busy-open-member-ends-the-run.md) | Fixed |
 | 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
@@ -661,6 +662,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
+| 2 | [A Parameter that a member replaced went unnoticed](replaced-parameter-goes-unnoticed.md) | Fixed |
 | 2 | [A `LambdaLR`'s new function was one step late if it read an object](new-function-is-one-step-late.md) | Fixed |
 | 2 | [A `collate_fn` that drops unreadable samples hid an outage, and sound samples were given up](dropping-collate-hides-an-outage.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
