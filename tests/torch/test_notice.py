@@ -320,6 +320,7 @@ def beside_a_repair(config, scheme, folder):
         flipped = next(each for key, each in job.replica.state.tensors.items() if "frozen" in key)
         flipped.data.view(-1).view(torch.uint8)[0] ^= 1
         while not job.replica._sync_thread._reloading:
+            worker.core.controls.require_unedited()  # As `commit` does, to rule out a swap.
             time.sleep(0.02)
         saver._WAIT_S = 20.0
         path = worker.save(folder / "own")

@@ -10,7 +10,7 @@ from concurrent.futures import Future
 from swarmfill import shortage
 from swarmfill.state.layout import Capture, State, is_swapped
 from swarmfill.worker.checking.blocks import Blocks, blocks_of, digests_of, undo_flip
-from swarmfill.worker.effects import Change, Sealed
+from swarmfill.worker.effects import Change
 
 
 class Hasher:
@@ -24,6 +24,8 @@ class Hasher:
         """The blocks of the last few roots."""
         self._sealed_blocks: Blocks | None = None
         self._constants: dict[str, bytes] = {}
+        self.is_spoiled = False
+        """As in `Sealed`, of the last seal."""
 
     @property
     def cost_s(self) -> float:
@@ -43,14 +45,14 @@ class Hasher:
         running, self._running = self._running, None
         return (running and running.result()) or self._hash(state.capture())
 
-    def seal(self, state: State, known: bytes = b"") -> Sealed | None:
+    def seal(self, state: State, known: bytes = b"") -> bytes:
         if constants := getattr(state, "constants", ()):
             return self._seal_with(constants, state.capture(), known)
         self.sealed = known or self._hash_unswapped(state.capture())
         self._sealed_blocks = self._blocks(self.sealed)
-        return Sealed(self.sealed) if self.sealed else None
+        return self.sealed
 
-    def _seal_with(self, constants: Collection[str], capture: Capture, known: bytes) -> Sealed:
+    def _seal_with(self, constants: Collection[str], capture: Capture, known: bytes) -> bytes:
         """No `apply` writes these tensors, but a trainer that runs beside it can."""
         self._constants = before = self._constants or digests_of(capture, constants)
         self.sealed = known or self._hash(capture)
@@ -59,7 +61,8 @@ class Hasher:
         if blocks and changed:
             self._sealed_blocks = blocks.without(changed)
             self.sealed = self._sealed_blocks.root
-        return Sealed(self.sealed, is_spoiled=bool(changed))
+        self.is_spoiled = bool(changed)
+        return self.sealed
 
     def forget_constants(self) -> None:
         """A load or a declared block may write them."""

@@ -226,7 +226,8 @@ class Arrays:
             case effects.Seal(parts_only=parts_only, known=known, edited=edited):
                 if edited:
                     hasher.forget_constants()
-                return None if parts_only else hasher.seal(self.state, known)
+                root = b"" if parts_only else hasher.seal(self.state, known)
+                return effects.Sealed(root, is_spoiled=hasher.is_spoiled) if root else None
             case effects.Inspect() if sealing:
                 return sealing.inspect()
             case effects.Inspect():
