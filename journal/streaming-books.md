@@ -57,6 +57,9 @@ Three failures were the stories' own. A worker trained before its dead namesake 
 The drain's third fault came from 10,000 further seeds, of which five others failed on the stories' own mistakes. One let a worker call a drain done before it had heard of it.
 Four required that no sample be skipped or owed which the sampler may rightly blame, such as one on which three planted failures had fallen.
 
+Seeds 20,000 to 39,999 then had five failures. Two showed that [the news of the end outlasted a reload](bugs/end-of-data-outlasts-a-reload.md). In two, a lone worker rightly ended before a joiner trained on the samples
+that it had been spared. In the last, the story gave two samples one name. With all of that mended, those five and 3,500 fresh seeds pass. Four cores play about 22 seeds a second.
+
 ## Planted faults
 
 `tests/outer/test_books.py` plants twelve faults, by changing one expression each, and its 100 seeds catch them all. Five others passed 150 seeds or more:

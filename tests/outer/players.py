@@ -47,6 +47,7 @@ class Player:
         self.waits = self.is_hung = False
         self.steps, self.trained = [], 0
         """The program's last two steps, and the samples that it has trained on."""
+        self._tries = 0
         self.trainer = self._train()
 
     # The training thread.
@@ -82,7 +83,7 @@ class Player:
     def batch(self):
         """Each sample with its epoch. Without a sampler, every step has a sample of its own."""
         if not (sampler := self.outer.sampler):
-            return [(self, self.books.position)]
+            return [(self, self._tries)]
         indices = sampler.batch(0, 1) if sampler.lease else ()
         return [(indices.epoch, index) for index in indices]
 
@@ -106,6 +107,7 @@ class Player:
             self.live += step
             self.trained |= number
         self.borrower.step()
+        self._tries += 1
         self.group.furthest = max(self.group.furthest, self.books.step + 1)
         self.books.trained(span, size and Work(1, 1.0, 1), size or 0.0)
         return size is not None

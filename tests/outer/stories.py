@@ -83,6 +83,8 @@ class Story(Group):
 
     def _begin_run(self):
         self.fates, self.going, self.dying = {}, {}, []
+        self.ended_owing = False
+        """A lone worker has ended. A joiner may yet train on the samples that it was spared."""
         self.ranks += [self._join().name for _ in range(self.dice.randint(1, self.size))]
 
     def _join(self):
@@ -190,6 +192,7 @@ class Story(Group):
         outcome = self.decide(ready, going, arriving, left_out)
         if self.deals:
             self._check_epoch(epoch)
+            self.ended_owing |= outcome.finished and self.state.sampler.owed > 0
         self.going = {name: said for name, said in self.going.items() if name not in going}
         self.dying = []
         self.room = dice.choice([1, 1, dice.randint(1, 4)])
@@ -314,8 +317,9 @@ class Story(Group):
             thrice = (index for index, count in self.failures.items() if count >= MAX_FAULTS)
             blamed = {self.unread, *sampler.state["fatal"], *thrice}
             assert sampler.skipped <= sum(at in blamed for _, at in lacking), "a needless skip"
-        last_steps = {each.books.step for each in self.fates}
-        assert last_steps == {books.inner_step(self.state, self.state.schedule)}, "other last steps"
+        last_steps = {each.books.step for each, fate in self.fates.items() if not fate.must_reload}
+        groups = books.inner_step(self.state, self.state.schedule)
+        assert last_steps <= {groups} or self.ended_owing, "other last steps"
 
 
 MISHAPS = [

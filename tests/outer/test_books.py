@@ -84,6 +84,20 @@ def test_steps_that_the_group_never_heard_of_are_not_the_last():
     assert player.books.step == 8
 
 
+@pytest.mark.parametrize("has_merged", [False, True])
+def test_a_reload_of_an_unfinished_run_takes_back_the_news_of_the_end(has_merged):
+    group = Lockstep(Sampler(8), "a")
+    player, earlier = group.players["a"], group.state.saved()
+    while not player.box.news.finished:
+        group.sync()
+    if has_merged:
+        player.books.merge()
+    group.state.load(earlier)
+    player.reload()
+    player.books.merge()
+    assert not player.books.finished
+
+
 def test_a_shift_that_arrives_just_before_a_restart_is_not_added_after_it():
     group = Lockstep(None, "ab")
     assert group.sync() == {"a", "b"}

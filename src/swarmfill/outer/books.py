@@ -174,6 +174,7 @@ class Books(Generic[T]):
             self.position = self._idle_steps = self.step = 0
         if news.reloaded:
             self._drains_from = math.inf
+            self.finished &= bool(self._outer.dealer and self._outer.dealer.is_done)
         if self._model.take_load():
             self.unsent = [Work()] * schedule.parts
         else:

@@ -6,7 +6,6 @@ together with its lease, so that its batch is dealt again.
 
 from __future__ import annotations
 
-import dataclasses
 import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -234,7 +233,7 @@ class Outbox(Generic[T]):
         self.header = Header()
 
     def reloaded(self) -> None:
-        self.news = dataclasses.replace(self.news, syncs=self._outer.syncs, reloaded=True)
+        self.news.syncs, self.news.reloaded, self.news.finished = self._outer.syncs, True, False
         self.position = self._schedule.step_after(self.news.syncs)
         self._take_hand()
         self.give_up_lease()
