@@ -119,6 +119,11 @@ Each fault stays for a minute, among 28 workers in four regions with syncs of 36
 Among eight workers with syncs of 0.3 MB and an overlap of 8, training rose from 12 to 100% beside the black hole, from 42 to 99% beside the stop-and-go, and from 21 to 100% with the leader's region cut from another.
 Among 160 at 87b1b0e9, 30 slow links and then a death gave a lag of 12. The leader's polls took 33 ms for a calm sync, and the median member's 2.5.
 
+## The review
+
+A model that had not written the design reviewed it. It found no way to fork the history or to count an offer twice. It did find that a black hole into a region stops the syncs, that sound members at 1 Gbit/s are left resting after
+another's fault, and that a muted region is left out for as long as its route is broken. On real processes the prototype also blames sound members beside slow links. So it must not be released as it is.
+
 ## Messages and classes
 
 | message | change |
