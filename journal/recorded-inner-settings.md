@@ -52,7 +52,8 @@ one that sets a flag past its last step ended the training before it began, and 
 | Stop it at its first write, with a profiling hook | The hook would also stop a signal's handler or a finalizer. |
 | **Read its code first, with all that it names** | It is called only if nothing there writes, and each callable is a Python function or a known harmless one. A wrong guess leaves only the base rate to compare. |
 
-The same holds for a `get_lr` of the program's. A scheduler with its own `step` must write to itself, so its code is not read. If it prints, its copy does too.
+The same holds for a `get_lr` of the program's. A scheduler with its own `step` must write to itself, so a copy is played only if its methods name nothing else that could change.
+Reading a table of a million rates takes 0.45 s, so only its first 32 steps are then compared.
 
 ## Rates that the loop sets
 

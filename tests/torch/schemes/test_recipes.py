@@ -152,6 +152,19 @@ def with_effects():
             print(self.last_epoch)
             return self.base_lrs
 
+    def stepping_with(effect):
+        class Own(stock.StepLR):
+            def step(self):
+                super().step()
+                effect(self.last_epoch)
+
+        return lambda each: Own(each, 10)
+
+    class Annealing(stock.ExponentialLR):
+        def step(self):
+            super().step()
+            layer.p = self.last_epoch / 2000
+
     functions = {
         "dropout": sets_dropout,
         "through another": lambda step: sets_dropout(step) / 2,
@@ -168,7 +181,9 @@ def with_effects():
         "clock": lambda step: 1 - time.monotonic() % 1,
     }
     made = {name: functools.partial(stock.LambdaLR, lr_lambda=f) for name, f in functions.items()}
-    made["get_lr"] = Logging
+    made["get_lr"], made["a step that prints"] = Logging, stepping_with(print)
+    made["a step that calls"] = stepping_with(sets_dropout)
+    made["a step that writes"] = lambda each: Annealing(each, 0.9)
     made["in phases"] = lambda each: warmed(each, stock.LambdaLR(each, sets_dropout))
     made["cyclic"] = lambda each: stock.CyclicLR(each, 1e-4, 1e-3, scale_fn=sets_dropout)
     return made, lambda: repr((layer.p, seen, rates, notes, stop.is_set(), temperature, latest))

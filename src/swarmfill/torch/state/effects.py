@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from swarmfill.torch.state.functions import reached
+from swarmfill.torch.state.functions import Unknown, held_by_function, reached
 
 _WRITES = frozenset(
     f"{verb}_{what}"
@@ -50,6 +50,22 @@ def only_compute(functions: list[Any]) -> bool:
     """
     found = reached(functions)
     return found is not None and all(map(_is_harmless, found))
+
+
+def keeps_to_its_arguments(method: types.FunctionType) -> bool:
+    """True if it writes to nothing else, and whatever else it names only computes."""
+    kinds = {each.opname for each in dis.get_instructions(method)}
+    try:
+        _, *named = held_by_function(method)
+    except Unknown:
+        return False
+    return not kinds & {"STORE_GLOBAL", "IMPORT_NAME"} and all(
+        isinstance(each, int | float | str | types.NoneType)
+        or any(each is known for known in (super, math, np, warnings))
+        or (isinstance(each, type) and method in vars(each).values())  # For `super()`.
+        or (callable(each) and only_compute([each]))
+        for each in named
+    )
 
 
 def _is_harmless(value: Any) -> bool:

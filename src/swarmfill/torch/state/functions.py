@@ -21,7 +21,7 @@ _ARRAYS = np.ndarray, torch.Tensor
 _PLAIN = Number, str, bytes, range, types.NoneType
 
 
-class _Unknown(Exception):
+class Unknown(Exception):
     pass
 
 
@@ -39,7 +39,7 @@ def digest(functions: list[Any]) -> bytes | None:
 def reached(functions: list[Any]) -> list[Any] | None:
     """Their code and all that it names. None if a variable is yet to be set, or it is too much."""
     names: list[str] = []
-    with contextlib.suppress(_Unknown), warnings.catch_warnings(action="ignore"):
+    with contextlib.suppress(Unknown), warnings.catch_warnings(action="ignore"):
         while True:  # A name may lead to a method, and so to more names.
             found = _reached(functions, names)
             codes = [each for each in found if isinstance(each, types.CodeType)]
@@ -56,7 +56,7 @@ def _reached(functions: list[Any], names: list[str]) -> list[Any]:
         if not isinstance(each, _PLAIN + _ARRAYS) and id(each) not in seen:
             seen.add(id(each))
             if len(seen) > _MOST_OBJECTS:
-                raise _Unknown
+                raise Unknown
             found += _held_by(each, names)
     return found
 
@@ -71,7 +71,7 @@ def _value_of(value: Any) -> Any:
 
 def _held_by(value: Any, names: list[str]) -> list[Any]:
     if isinstance(value, types.FunctionType):
-        return _held_by_function(value)
+        return held_by_function(value)
     if isinstance(value, types.CodeType):
         return [value.co_code, *value.co_names, *value.co_consts]
     if isinstance(value, functools.partial):
@@ -101,12 +101,12 @@ def _globals_in(code: types.CodeType) -> Iterator[str]:
             yield from _globals_in(inner)
 
 
-def _held_by_function(function: types.FunctionType) -> list[Any]:
+def held_by_function(function: types.FunctionType) -> list[Any]:
     known = vars(builtins) | function.__globals__
     try:
         held = [known[name] for name in _globals_in(function.__code__)]
         held += [cell.cell_contents for cell in function.__closure__ or ()]
     except (KeyError, ValueError):
-        raise _Unknown from None
+        raise Unknown from None
     defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
     return [function.__code__, *held, *defaults]

@@ -8,7 +8,7 @@ import functools
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
-from types import NoneType, SimpleNamespace
+from types import FunctionType, NoneType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -23,7 +23,7 @@ from torch.optim.lr_scheduler import (
 )
 
 from swarmfill.outer.recipe import SPANS, span
-from swarmfill.torch.state.effects import only_compute
+from swarmfill.torch.state.effects import keeps_to_its_arguments, only_compute
 from swarmfill.torch.state.replay import RATES
 
 Rates = NDArray[np.float64]
@@ -157,6 +157,10 @@ def _played(scheduler: Any) -> _Curve:
     """Only for one that is at its start, and that holds nothing which its steps could change."""
     if scheduler.last_epoch or not _is_plain(scheduler):
         raise _Unknown
+    kinds = (each for each in type(scheduler).__mro__ if not _is_pytorchs(each))
+    methods = (value for each in kinds for key, value in vars(each).items() if key != "__init__")
+    if not all(keeps_to_its_arguments(each) for each in methods if type(each) is FunctionType):
+        raise _HasEffects
     trial, own = (_detached(scheduler, _stand_in(scheduler.optimizer)) for _ in range(2))
     trial.step()
     if trial.last_epoch != 1:  # Then that says nothing of where it is.
