@@ -14,7 +14,7 @@
 | The simulator's judge | It excused a step from wrong states while the right seniors were silent. | That has [its own entry](bugs/juniors-step-without-two-seniors.md). |
 | `test_flips` | A repair could take a whole part from every donor, and any number of pulls. | It must take one pull, and under 1.1 parts in all. |
 | Three seeds that had failed | No test named them. | `test_past_seeds` does, and they pass. Their stories have drifted, so that says little. |
-| Two bounds on processor time | They were deleted with their fixes. | A sync takes 0.5 to 0.7 s against 1.6, and `benchmarks/adapter/sync_time.py` checks that. The transposed hash [never met its bound](bugs/transposed-states-cost-more.md). |
+| Two bounds on processor time | They were deleted with their fixes. | A sync takes 0.5 to 0.7 s against 1.6, and `make bench` checks that with `benchmarks/group/sync.py`. The transposed hash [never met its bound](bugs/transposed-states-cost-more.md). |
 | `test_lost_time`, `test_nat` | One seed became the median of five, and the most of seven. | The reason holds. Only the check that the story happened is pooled, and the promise is asserted for every seed. |
 | `test_quarantine` | Three tests that "cost no sample" passed with samples owed. | The strict form [fails](bugs/run-ends-with-owed-samples.md). |
 | Two silently fatal samples | The last worker had to survive them, and now only has to leave a rescue file. | The reason holds. [The entry](bugs/two-silent-samples-end-the-last-worker.md) has two stories that look alike, and two failed attempts. |
@@ -151,3 +151,29 @@ That model wrote the changes in the second and third rows, and nobody else has r
 Rows 6 and 11 of the loosened tests rest on their first verdicts, and were not read again.
 
 `test_several_syncs` pins the most syncs in a group step. It went from 14 to 12 with [that limit](bugs/bad-data-passes-for-a-new-optimizer.md), and nobody else has checked the change.
+
+## After 87b1b0e9
+
+The second readers read the diffs, and ran few mutants.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The expected failures of the closed entries | They were deleted. | It holds. Each has a proof, and a sentence in the guarantees. No passing test went with them. |
+| `known/test_offers` | It was deleted, since a wrong rate is now refused. | It holds for two of its tests. The third, a wild worker beside others that have finished no step, is a limit in the manual and has no test now. |
+| `test_low_majority` | The sound worker is refused by name, where it was to train on. | It holds, as the new promise. It has the same rates and schemes. |
+| `test_rates`, `test_replacements`, `test_wild_joiners`, two tests of `None` | They declare `inner_differs` or `filters`. | No limit, workload or assertion changed. |
+| `test_inner`, `test_new_optimizers`, `test_reseeding`, `test_runs` | They expect what their fixes changed. | They are as strict. |
+| `test_frozen_parameters`, the advice on averaging | It uses a lone worker, since a pair hung now and then. | That hid [a bug](bugs/changed-worker-waits-for-a-donor-that-left.md), which now has an expected failure of its own. |
+| `test_recipes`, a slow schedule | It turns off the check that a function only computes. | Its assertions are unchanged. It has had no second reader. |
+| `test_streaming_rule`, `test_kept_work`, `test_passes` | Three bounds on 4-bit errors grew by 15/14, and values that must be exact moved to the new levels. | It holds. The levels are that much further apart. |
+| `test_checkpoints`, the mask's drift, `test_outer`'s padding rows | They select the 16 levels, or 2 bits. | Their data and bounds are the same. A new test covers masked weights with today's levels. |
+| `test_carrying` | The imitation of a trainer is gone, and `test_books` plays the real one. | It has more faults and seeds, and smaller runs: 120 samples, 2 epochs and 4 workers, for 400, 3 and 6. |
+| The tests of `roots/`, `test_self_check`, `test_frozen_flips`, `test_one_word`, `test_founders_root` | A changed state no longer wins. | They are as strict, or stricter. |
+| `test_notice`, a save beside a repair | Its loop gives the trainer's verdict on a frozen flip, as `commit` does. | Its assertions are unchanged. |
+| `test_self_check`, a misbuilt newcomer | The group rests during each pull. | It holds. On a busy machine a step came during one, and that standby rightly had no state to keep. |
+| `test_disputed_standby` | It was deleted, since such a standby now stays on offer. | Its successor requires that `recover` asks, for a flip on either side. |
+| `test_backup`, `test_lapses` | Their decisions moved to `keeping/test_rules`. | They are as strict. |
+| The judge of starts | It requires the asked step of the operator's machine, and accepts any new line at that step from others. | It is stricter for the first, and slightly wider for the others. The seeds in `ONCE_FAILED` probably play other stories now. |
+| The simulator's judge, stricter | It fails a recovery that takes a state unasked which its seal contradicts, and a flip that wins though its holder could have found it. | It also counts its excuses as told or silent. |
+| The simulator's judge, wider | The only trainer may stop after it has put a bit back. A sound worker may stop if its only rival has gone. A late survivor may give up a copy that it has saved. | Each is narrow, and counts as told. The last has no staged test. |
+| Two earlier exemptions of that judge | A flip may undo a copied flip, and a worker that has already left does not count as stopped. | They hold, and `test_judge` stages both. |
