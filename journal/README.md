@@ -100,7 +100,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Stripes among 1,000 members](stripes-at-scale.md). A dead owner's seat stays vacant, so its death opens under 100 connections in place of thousands.
 - [Sums go on without a member whose link is too slow](slow-members.md). Such a member rests and is tried again later, which took the training lost beside it from 85% to under 1%.
 - [The next step's sum starts while the present one is decided](two-sums-in-flight.md). Only the values run a step ahead, which took the training lost beside a 1 Gbps link from 29% to 1%.
-- [Sums in which a bad link or machine costs only its own work](parcels.md). The design adds deadlines and a memory to the stripes, and rejects sums that each region closes. It is not built into the product yet.
+- [Sums in which a bad link or machine costs only its own work](deadlines.md). The design adds deadlines and a memory to the stripes, and rejects sums that each region closes. It is not built into the product yet.
 
 ## Wrong and lost states
 
@@ -154,7 +154,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Does streaming DiLoCo still train?](streaming-curves.md) On a model of 33,000 parameters it ends within 0.4% of plain DiLoCo's loss, which at 160 replicas is 20% above data-parallel.
 - [One step of the group carries every part that is due](several-parts-in-a-step.md). Each step fixes how many syncs the next has room for, so a group that lags can catch up. Continued in [two-sums-in-flight.md](two-sums-in-flight.md).
 - [A sync in native passes](native-sync.md). A hundredth of 7B syncs in 65 ms of one core with AVX-512, where the tensor code took 712.
-- [The streaming trainer's bookkeeping, under a seed](streaming-books.md). Seeded stories play the real bookkeeping, screening and sampler, and found eight faults.
+- [The streaming trainer's bookkeeping, under a seed](streaming-books.md). Seeded stories play the real bookkeeping, screening and sampler, and found nine faults.
 - [One sync thread for both DiLoCos, and why their timekeepers stay apart](one-sync-thread.md). Both share one class for the thread, and each keeps its own rule for how long the group waits.
 - [Buffers under DiLoCo](buffers-under-diloco.md). Floating-point buffers get the workers' weighted mean in every round, and large ones only if the program names them.
 - [Frozen Parameters that the loop moves](frozen-parameters-that-move.md). A short frozen vector among trained weights is averaged like a buffer, and a frozen base stays unsent.
