@@ -688,6 +688,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
 | 2 | [A new rate restarted a schedule that counts its own steps](new-rate-restarts-the-schedule.md) | Fixed |
 | 2 | [A new schedule was played through the steps in which nobody had a batch](new-schedule-counts-empty-steps.md) | Fixed |
+| 2 | [A newcomer that is the only trainer is its own median after one sound offer](lone-newcomer-is-its-own-median.md) | Open |
 | 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
 | 2 | [A patient `Lookahead` was taken for a reference, and a joiner's random start entered the model](patient-lookahead-taken-for-a-reference.md) | Fixed |
 | 2 | [A paused streaming trainer whose lease had ended founded again with steps that were dealt twice](paused-founder-counts-samples-twice.md) | Fixed |
