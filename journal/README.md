@@ -100,7 +100,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Stripes among 1,000 members](stripes-at-scale.md). A dead owner's seat stays vacant, so its death opens under 100 connections in place of thousands.
 - [Sums go on without a member whose link is too slow](slow-members.md). Such a member rests and is tried again later, which took the training lost beside it from 85% to under 1%.
 - [The next step's sum starts while the present one is decided](two-sums-in-flight.md). Only the values run a step ahead, which took the training lost beside a 1 Gbps link from 29% to 1%.
-- [Sums in which a bad link or machine costs only its own work](deadlines.md). The design adds deadlines and a memory to the stripes, and rejects sums that each region closes. It is not built into the product yet.
+- [Sums in which a bad link or machine costs only its own work](deadlines.md). Deadlines on the stripes mend four faults in the simulator, but are worse than the present sums beside slow links, so they are not released.
 
 ## Wrong and lost states
 
