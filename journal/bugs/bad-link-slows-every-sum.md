@@ -16,6 +16,6 @@ Subject: Group. Rank 3. Open.
 **Cause.** Heartbeats pass, so nobody is evicted. The leader looks for a single member at the end of every clogged stream, or for a link that it has timed as slow, and no link is blamed for
 an update under 256 KiB that takes under a second. These faults fit neither test. What ends one stalled sum is forgotten at the next step.
 
-**Tried.** [Deadlines with a memory](../deadlines.md) mended three of the four, and were not safe to release.
+**Tried.** [Deadlines with a memory](../deadlines.md) mended all but the black hole into a region. They are not released, since they do worse beside slow links.
 
 **Tests.** `tests/known/test_sums.py::test_a_bad_link_or_machine_costs_only_its_own_work` has the first three. The simulator's members know their links' rates, so it does not show the fourth.

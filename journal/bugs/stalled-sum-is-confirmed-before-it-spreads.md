@@ -14,6 +14,10 @@ any total that the leader holds, and `_escalate` may leave out every other membe
 **How it relates to the guarantees.** They say that steps which [reached no survivor](unawaited-heir-lacks-the-last-steps.md) are lost if only slow members stay. But that rests on the group going
 without at most a third of its members, and naming them. Here it does neither.
 
-**What would mend it.** A record could say that its total has not spread, and voters would then treat it as they do a whole update, in `spreads_first`.
+**A fix is built, and not yet released.** Commit 770c6207 has it. If over a third of the members lack the total, the record says so, and voters treat it as they do a whole update: they accept it once it has reached every member that is heard and does not rest.
+Such a step waits for the copies, which took 25 to 57 s in all on those links. If over a third are heard and can receive no update at all, no step is confirmed.
+
+Its new test has 12 cases, of which 8 fail without it. It passed the simulator's and the group's tests, 300 fresh seeds with stripes, and five files of `tests/faults`: members, networks, uplinks, streaming and preemption.
+The whole suite was not run on it, and this story was not played on real processes.
 
 **Test.** `tests/known/test_sums.py::test_a_step_after_a_stall_outlives_the_members_that_confirmed_it`
