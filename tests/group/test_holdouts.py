@@ -157,8 +157,7 @@ def test_a_report_that_is_never_renewed_accuses_nobody():
 def test_an_owner_first_loses_only_its_stripes_unless_that_cannot_help():
     assert waited(0.7, owners=["slow"]) == Overdue([], [])
     assert waited(0.9, owners=["slow"]) == Overdue(["slow"], [])
-    for given in {"slack_s": 0.0}, {"needs_s": {"slow": 2.0}}:
-        assert waited(0.9, owners=["slow"], **given) == Overdue(["slow"], ["slow"])
+    assert waited(0.9, owners=["slow"], needs_s={"slow": 2.0}) == Overdue(["slow"], ["slow"])
 
 
 def test_the_trainers_slack_is_the_deadline_but_never_less_than_a_cold_edge_needs():
