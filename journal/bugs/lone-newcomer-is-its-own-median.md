@@ -10,6 +10,6 @@ That went into the synced weights with no warning, although the run had a sample
 **Cause.** Two rules cover a lone trainer, and it falls between them. [A replacement](lone-wild-replacement-is-its-own-median.md) is outvoted by those that have left, but only until one of its offers is in line.
 [A survivor](lone-survivor-is-not-screened.md) is compared with the last rounds, but only after a whole round of sound offers, and only if it has made one beside another trainer.
 
-**Left to try.** Apply the survivor's rule from the first sound offer on, whenever the run has had several trainers. It must allow for the larger steps of a new optimizer.
+**Built, and not released.** 5d6f5249, which is in the history but not in the tree, makes the two rules one. It passed the tests of the screening and 600 stories, but has met neither the whole suite nor a second reader.
 
 **Test.** `tests/known/test_lone_newcomer.py`
