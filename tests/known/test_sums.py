@@ -7,7 +7,7 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, next_step, slow_down, take_steps, view
+from tests.lab.simulator.staging import view
 
 
 def known(reason):
@@ -49,28 +49,3 @@ def test_under_two_cuts_every_region_counts_or_is_named():
         world.timeline.run(20)
         counted = set().union(*(names for _, names in world.ledger.contributors[-20:]))
         assert view(world).members.keys() <= counted | view(world).slow_links.keys()
-
-
-@known("After a stall, a total is proposed however few hold it.")
-def test_a_step_after_a_stall_outlives_the_members_that_confirmed_it():
-    world, heirs = group("aaabb", striped=True, update_bytes=4_000_000), ["w3", "w4"]
-    take_steps(world, 8)
-    next_step(world)
-    leavers = [world.workers[name] for name in ("w0", "w1", "w2")]
-    world.fault("some streams", "fail, on links that crawl")
-    pairs = {*itertools.product((each.name for each in leavers), heirs)}
-    world.network.blocked |= pairs | {pair[::-1] for pair in pairs}
-    slow_down(world, heirs, 0.002)
-    step, give_up_at = view(world).step, world.timeline.now + 12
-    while view(world).step == step and world.timeline.now < give_up_at:
-        world.timeline.run(0.1)
-    world.timeline.run(0.1)
-    for each in leavers:
-        world.leave(each.name)
-    world.timeline.run(10)
-    for each in leavers:
-        if not each.sidecar.lane.dead:
-            world.kill(each.name)
-    slow_down(world, heirs, 25.0)
-    world.timeline.run(5)
-    assert all(world.workers[name].step >= max(each.step for each in leavers) for name in heirs)

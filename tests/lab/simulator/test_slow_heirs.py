@@ -80,6 +80,25 @@ def test_hidden_heirs_get_the_votes_within_the_notice(regions, after_s):
     assert all(world.workers[name].step > confirmed for name in heirs)
 
 
+@pytest.mark.parametrize("after_s", [5, 9.7, 11, 20])
+@pytest.mark.parametrize("regions", ["aaabb", "aaaaa", "aaabbb"])
+def test_a_sum_that_has_stalled_is_not_confirmed_before_it_has_spread(regions, after_s):
+    """It goes on without the heirs, whose streams fail, and whose copies take 16 s."""
+    world = group(regions, striped=True, update_bytes=4_000_000)
+    take_steps(world, 8)
+    next_step(world)
+    others, heirs = [*world.workers][:3], [*world.workers][3:]
+    world.fault("some streams", "fail")
+    world.network.blocked |= {pair for a in others for b in heirs for pair in ((a, b), (b, a))}
+    slow_down(world, heirs, 0.002)
+    world.timeline.run(after_s)
+    confirmed = leave_and_kill(world, heirs)
+    slow_down(world, heirs, 25.0)
+    take_steps(world, 3)
+    assert all(world.workers[name].step > confirmed for name in heirs)
+    assert not world.checker.recoveries
+
+
 @pytest.mark.parametrize("silent", [False, True])
 def test_dead_voters_are_replaced_while_an_update_spreads(silent):
     world = with_full_downlinks("abcde", ["w3", "w4"])

@@ -19,10 +19,11 @@ def spreads_first(context: Context, proposal: Proposal) -> bool:
     """Whether the voters leave it unaccepted until the members of its step hold the update.
 
     Otherwise fast voters could confirm the step, leave, and be killed before it has crossed the
-    links of those who stay. A sum in stripes is proposed only once they hold it.
+    links of those who stay. A sum in stripes is proposed once they hold it, unless it has stalled.
     """
     is_bulky = len(proposal.payload) >= context.bulky_bytes
-    return is_bulky and not is_striped(context.view, proposal.record)
+    is_scarce = bool(proposal.record.update and proposal.record.update.is_scarce)
+    return is_bulky and (is_scarce or not is_striped(context.view, proposal.record))
 
 
 def unreached(context: Context, proposal: Proposal, direct: Collection[str] = ()) -> list[str]:
@@ -32,6 +33,8 @@ def unreached(context: Context, proposal: Proposal, direct: Collection[str] = ()
     """
     view, update = context.view, proposal.record.update
     present = ~update.absent(len(view.slots)) if update else 0
+    if update and update.is_scarce:  # Those that its sum went without are too many to do without.
+        present = context.active
     return [
         name
         for name in _receivers(context, proposal.ballot, direct)
