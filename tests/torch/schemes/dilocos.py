@@ -13,3 +13,11 @@ MAKERS = {
     "4 parts": lambda *built, **more: StreamingDiLoCo(*built, parts=4, **OPTIONS, **more),
 }
 each_scheme = pytest.mark.parametrize("scheme", MAKERS)
+
+
+def groups_weight(replica):
+    """A wild worker's own live weights say nothing of the group's."""
+    if isinstance(replica, StreamingDiLoCo):
+        return replica.synced()["weight"]
+    with replica._lock:
+        return replica._vector.params[0].clone()

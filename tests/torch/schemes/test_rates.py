@@ -10,9 +10,8 @@ import torch
 from torch import nn
 
 import swarmfill
-from swarmfill.torch import StreamingDiLoCo
 from tests.torch import nodes
-from tests.torch.schemes.dilocos import MAKERS, each_scheme
+from tests.torch.schemes.dilocos import MAKERS, each_scheme, groups_weight
 from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.schemes.streaming import wait_for
 from tests.torch.support import replicated, together
@@ -32,14 +31,6 @@ def either_timing(request):
 
 def sgd(rate):
     return lambda params: torch.optim.SGD(params, rate)
-
-
-def groups_weight(replica):
-    """A wild worker's own live weights say nothing of the group's."""
-    if isinstance(replica, StreamingDiLoCo):
-        return replica.synced()["weight"]
-    with replica._lock:
-        return replica._vector.params[0].clone()
 
 
 def held_back(caplog):

@@ -8,7 +8,8 @@ import torch
 from torch.optim.lr_scheduler import LambdaLR
 
 import swarmfill
-from tests.torch.schemes.dilocos import MAKERS, each_scheme
+from tests.torch.schemes.dilocos import MAKERS, each_scheme, groups_weight
+from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.support import together
 
 CASES = {
@@ -105,3 +106,50 @@ def test_a_replacement_follows_a_schedule_that_jumps_once_it_is_alone(configs, s
         return counted
 
     assert bool(together(configs, replicas, loop)[2]) == (factor == 1)
+
+
+@each_scheme
+@pytest.mark.parametrize("cause", ["a fault", "a new rate"])
+def test_a_lone_replacement_confirms_an_outsized_offer_after_its_first_sound_one(
+    configs, monkeypatch, unhurried, scheme, cause
+):
+    keep_in_lockstep(monkeypatch, 0)
+    models = [torch.nn.Linear(256, 1, bias=False) for _ in "abc"]
+    steps = {"inner_steps": 4} if scheme == "diloco" else {}
+    replicas = [
+        MAKERS[scheme](
+            each,
+            torch.optim.SGD(each.parameters(), 1e-3),
+            sampler=swarmfill.Sampler(10**6, shuffle=False, **steps),
+        )
+        for each in models
+    ]
+    counts, before = [0, 0], []
+
+    def step(index, worker, size):
+        models[index].weight.grad = torch.full((1, 256), float(size))
+        commit = worker.commit()
+        return commit.used and worker.name in commit.contributors
+
+    def loop(index, worker):
+        alone = later = 0
+        for _ in worker.batches(range(10**6)):
+            if index < 2:
+                counts[index] += step(index, worker, 1)
+            elif not before:
+                alone += worker.size == 1
+                if alone <= 8:
+                    inherited = groups_weight(replicas[2]).clone()
+                step(index, worker, alone > 8)
+                if alone > 8 and not (synced := groups_weight(replicas[2])).equal(inherited):
+                    before.append(synced.clone())
+            else:
+                step(index, worker, 50_000 if cause == "a new rate" or not later else 1)
+                later += 1
+            if later == 40 if index == 2 else min(counts) >= 8:
+                break
+
+    together(configs, replicas, loop)
+    moved = before[0] - groups_weight(replicas[2])
+    least, most = (0.01, 0.1) if cause == "a fault" else (500, 5000)
+    assert least < moved.min() <= moved.max() < most

@@ -1,0 +1,102 @@
+"""The only trainer of a run that has had several is compared with the run's last rounds."""
+
+import pytest
+
+from swarmfill.outer.screening import Claim, Memory, Offered, judge
+
+PARTS = 6
+PASTS = {
+    "left alone in its first round": ["ad", "d", "d"],
+    "after one offer": ["d"],
+    "never in company": ["d"] * 2 * PARTS,
+    "a survivor": ["ad"] * 2 * PARTS,
+}
+each_past = pytest.mark.parametrize("past", PASTS.values(), ids=list(PASTS))
+
+
+class Run:
+    def __init__(self, groups=(), size=1.0, **claimed):
+        self.memory, self.syncs = Memory.of(PARTS), 0
+        self.go_on(groups, size, **claimed)
+
+    def go_on(self, groups, size=1.0, **claimed):
+        for names in groups:
+            assert not self.sync(names, size, **claimed).put_off
+        return self
+
+    def sync(self, names, size, **claimed):
+        offer = Offered(size, 24)
+        claims = dict.fromkeys(names, Claim(offer, True, offer, **claimed))
+        screening = judge(self.memory, self.syncs % PARTS, claims)
+        self.memory = Memory.of(PARTS, screening.memory.among(names).plain())
+        self.syncs += not screening.put_off
+        return screening
+
+
+def after(past):
+    return Run(["abc"] * 3 * PARTS + past)
+
+
+@each_past
+def test_its_outsized_offer_is_held(past):
+    screening = after(past).sync("d", 400.0)
+    assert screening.put_off and screening.held == screening.named == {"d": 400.0}
+
+
+@each_past
+def test_it_gets_those_batches_back_at_once_and_so_follows_a_new_rate(past):
+    """Otherwise each fresh batch would be held as well, up to the end of the epoch."""
+    run = after(past)
+    run.sync("d", 400.0)
+    assert run.memory.checkers(["d", "a holder"], fresh=True).usual == {"d"}
+    run.go_on("d", 400.0, vouched=8 * 400.0).go_on("d" * 2 * PARTS, 400.0)
+
+
+@each_past
+def test_those_batches_excuse_no_far_larger_offer(past):
+    run = after(past)
+    run.sync("d", 400.0)
+    assert run.sync("d", 1e6, vouched=8 * 400.0).held
+
+
+def test_otherwise_a_newcomer_checks_no_batch_before_it_is_trusted():
+    run = after(["d"])
+    assert not run.memory.checkers("d", fresh=True).usual
+    run.sync("d", 400.0)
+    assert not run.go_on("d").memory.checkers("d", fresh=True).usual
+
+
+def test_nor_once_it_is_held_beside_others():
+    run = after(["d"])
+    run.sync("d", 400.0)
+    large = Offered(400.0, 24)
+    memory = judge(run.memory, 1, {"d": Claim(large, True, large)}, absent="ef").memory
+    assert memory.holds("d") and not memory.checkers("def", fresh=True).usual
+
+
+@each_past
+def test_a_warm_up_counts(past):
+    run = after(past)
+    for count in range(4 * PARTS):
+        run.go_on("d", 2.0**count)
+
+
+@pytest.mark.parametrize(
+    ("rate", "size", "counts"),
+    [(0.5, 100.0, True), (0.5, 1e4, False), (5.0, 100.0, False), (0.0, 100.0, False)],
+    ids=["a new optimizer", "a fault", "a wrong rate", "SGD"],
+)
+def test_it_takes_over_a_converged_run_with_a_part_that_hardly_moves(rate, size, counts):
+    run = Run(["abc"] * PARTS, 100.0, rate=0.5).go_on(["abc"] * 4 * PARTS, rate=0.5)
+    run.go_on("d", rate=rate)
+    assert run.sync("d", size, rate=rate).put_off != counts
+
+
+def test_a_run_that_never_had_two_trainers_is_not_checked():
+    Run("a" * 3 * PARTS + "d").go_on("d", 400.0)
+
+
+def test_nor_is_one_that_a_single_worker_founds_again():
+    run = after([])
+    run.memory = run.memory.among(()).refounded(None)
+    run.go_on("d").go_on("d", 400.0)
