@@ -69,7 +69,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A standby that led crashed just after every trainer had died](leader-crashes-with-no-ranked-member.md) | Fixed |
 | 2 | [A sum in stripes went unchecked if one checksum was missing](sum-without-a-checksum-goes-unchecked.md) | Fixed |
 | 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Closed |
-| 2 | [After a stall, a sum in stripes is confirmed before two thirds of the members hold it](stalled-sum-is-confirmed-before-it-spreads.md) | Open |
+| 2 | [After a stall, a sum in stripes was confirmed before two thirds of the members held it](stalled-sum-is-confirmed-before-it-spreads.md) | Fixed |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
 | 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Fixed |
 | 2 | [While a founding waited for latecomers, only the founder voted](founder-votes-alone-while-it-waits.md) | Fixed |
@@ -689,7 +689,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
 | 2 | [A new rate restarted a schedule that counts its own steps](new-rate-restarts-the-schedule.md) | Fixed |
 | 2 | [A new schedule was played through the steps in which nobody had a batch](new-schedule-counts-empty-steps.md) | Fixed |
-| 2 | [A newcomer that is the only trainer is its own median after one sound offer](lone-newcomer-is-its-own-median.md) | Open |
+| 2 | [A newcomer that is the only trainer is its own median after one sound offer](lone-newcomer-is-its-own-median.md) | Fixed |
 | 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
 | 2 | [A patient `Lookahead` was taken for a reference, and a joiner's random start entered the model](patient-lookahead-taken-for-a-reference.md) | Fixed |
 | 2 | [A paused streaming trainer whose lease had ended founded again with steps that were dealt twice](paused-founder-counts-samples-twice.md) | Fixed |
