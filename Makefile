@@ -83,6 +83,7 @@ clean:
 .venv/.torch: .venv/.installed
 	$(BIN)/pip install -q torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1 transformers==5.27.1 \
 		accelerate==1.16.0 lightning==2.6.6 pytorch_optimizer==4.1.2 schedulefree==1.4.1 peft==0.22.0
+	$(BIN)/pip install -q --no-deps torchao==0.18.0
 	touch $@
 
 # For its interpreter. Where PyTorch can find it, every program that makes an optimizer imports it.

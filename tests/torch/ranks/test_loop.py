@@ -7,7 +7,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
-from torch.distributed.tensor import Shard
+from torch.distributed.tensor import DTensor, Partial
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
 
 import swarmfill
@@ -23,12 +23,15 @@ def refusals():
     line = dist.init_device_mesh("cpu", (4,))
     grid = dist.init_device_mesh("cpu", (2, 2), mesh_dim_names=("data", "tensor"))
     both = parallelize_module(linear(), grid["tensor"], {"0": ColwiseParallel()})
+    both[0].bias = nn.Parameter(DTensor.from_local(torch.ones(4), grid))
+    fully_shard(both[1], mesh=grid["data"])
+    summed = linear()
+    summed[1].weight = nn.Parameter(DTensor.from_local(torch.ones(4, 4), line, [Partial()]))
     fully_shard((partly := linear())[0], mesh=line)
     models = [
-        parallelize_module(linear(), line, {"1": ColwiseParallel()}),
-        fully_shard(both, mesh=grid["data"]),
+        both,
         partly,
-        fully_shard(linear(), mesh=line, shard_placement_fn=lambda p: Shard(p.ndim - 1)),
+        summed,
     ]
     found = []
     for model in models:
@@ -55,9 +58,9 @@ def refusals():
 def test_what_cannot_be_supported_is_refused_on_every_rank_with_its_cause(lab):
     first, *others = lab.run(4, refusals)
     assert all(each == first for each in others)
-    causes = ["tensor or expert", "tensor or expert", "outside fully_shard", "dimension 0"]
+    causes = ["outside fully_shard", "outside fully_shard", "which values this rank holds"]
     assert all(cause in reason for cause, (_, reason) in zip(causes, first, strict=True))
-    assert [path for path, _ in first] == [f"model.{layer}.weight" for layer in "1010"]
+    assert [path for path, _ in first] == [f"model.{layer}.weight" for layer in "011"]
 
 
 class Counter:

@@ -33,29 +33,32 @@ class Feed:
         self.loader: Loader
         self.batch: Any = None
         """This rank's samples of the last batch that was loaded."""
-        self.repeats = 1
-        """On rank 0: how many ranks have each of them."""
+        self.is_short = False
+        """On rank 0: it had fewer samples than pieces, so every rank has them all."""
         self._seen = Seen()
         self._warned = False
 
+    @property
+    def repeats(self) -> int:
+        """On rank 0: how many ranks have each sample."""
+        return self._node.size // (1 if self.is_short else self._node.share.among)
+
     def new_loader(self, dataset: Any, options: dict[str, Any]) -> Loader:
         assert self._mirror
-        if (size := self._mirror.state["batch_size"]) < self._node.size:
+        if (size := self._mirror.state["batch_size"]) < (among := self._node.share.among):
             raise ConfigError(
-                f"A batch of {size} cannot be divided among {self._node.size} ranks. The sampler's "
+                f"A batch of {size} cannot be divided among {among} ranks. The sampler's "
                 "batch_size is a whole worker's."
             )
-        if size % self._node.size and self._node.leads and not self._warned:
+        if size % among and self._node.leads and not self._warned:
             self._warned = True
             log.warning(
                 "A batch of %d does not divide evenly among %d ranks, and DDP and FSDP2 weigh the "
                 "ranks equally. Unless the loop scales its loss for that, some samples count for "
                 "more than others.",
-                *(size, self._node.size),
+                *(size, among),
             )
-        return Loader(
-            self._mirror, dataset, options, self._node.rank, self._node.size, seen=self._seen
-        )
+        return Loader(self._mirror, dataset, options, *self._node.share, seen=self._seen)
 
     def show_live(self) -> None:
         """On rank 0, as a call begins."""
@@ -82,12 +85,12 @@ class Feed:
         """On rank 0, in the place of a `Loader`. If any rank's samples fail, the batch does."""
         assert self._mirror and self._sampler
         self.hand_out()
-        short = len(self._mirror.batch(rank, size, inner_step)) < self._node.size
+        short = len(self._mirror.batch(rank, size, inner_step)) < self._node.share.among
         failures = [each for each in self._load(rank, size, inner_step) if each is not None]
         self._sampler.usual_reads = self._mirror.usual_reads
         if failures:
             return Unreadable(sorted({sample for each in failures for sample in each}))
-        self.repeats = self._node.size if short else 1
+        self.is_short = short
         return None
 
     def _take_state(self, packed: bytes) -> None:

@@ -247,7 +247,8 @@ def _require_alike(reached: int, least_bytes: int, minus_most_bytes: int) -> Non
     if not reached:
         raise ConfigError(
             "The ranks of one worker share memory, so they must be on one host and in one network "
-            "namespace, and these are not. Nothing was started. Make each host a worker."
+            "namespace, and these are not. Nothing was started. Make each host a worker: start "
+            "torchrun with --standalone on each, and shard the model within it."
         )
     if least_bytes != -minus_most_bytes:
         raise ConfigError("The ranks of this worker have different models. Nothing was started.")

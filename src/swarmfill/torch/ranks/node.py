@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, ParamSpec, TypeVar
 
 import torch
-import torch.distributed as dist
 
 from swarmfill import errors
 from swarmfill.errors import WorkerClosed
@@ -21,6 +20,7 @@ from swarmfill.state.contents import Superseded
 from swarmfill.state.restoring import CheckpointMismatch
 from swarmfill.torch.memory import view_of
 from swarmfill.torch.ranks.links import Message, connect
+from swarmfill.torch.state.sharding import Sharding
 from swarmfill.worker import exits
 
 P = ParamSpec("P")
@@ -37,10 +37,10 @@ _ERRORS: dict[str, type[Exception]] = {
 class Node:
     """Every rank makes the same calls in the same order. What they pass is plain values."""
 
-    def __init__(
-        self, groups: Sequence[dist.ProcessGroup], device: torch.device, size_bytes: int
-    ) -> None:
-        self.rank, self.size, self.links, self._memory = connect(groups, device, size_bytes)
+    def __init__(self, sharding: Sharding, size_bytes: int) -> None:
+        joined = connect(sharding.groups, sharding.device, size_bytes)
+        self.rank, self.size, self.links, self._memory = joined
+        self.share, self.speaker = sharding.share, sharding.speaker
         self.leads = not self.rank
         self._owner = forks.Owner("worker")
         self._tasks: list[Callable[..., Any]] = []
@@ -94,13 +94,13 @@ class Node:
                 self._others_are_busy = False
                 self._bodies()
 
-    def all(self, flag: bool) -> bool:
-        """For use inside a task."""
+    def total(self, number: float) -> float:
+        """The sum of the ranks' numbers. For use inside a task."""
         if self.leads:
-            self._send("flag", flag := all([flag, *self._bodies()]))
-            return flag
-        self._send("flag", flag)
-        return bool(self._bodies()[0])
+            self._send("number", number := sum(self._bodies(), number))
+            return number
+        self._send("number", number)
+        return float(self._bodies()[0])
 
     def promote(self) -> None:
         """From any thread of a rank that follows."""

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler, OptState
+from torch.distributed.device_mesh import DeviceMesh
 from torch.optim import Optimizer
 
 from swarmfill.errors import ConfigError, UnsupportedValue
@@ -20,10 +21,12 @@ from swarmfill.torch.ranks.wholes import Wholes, room_for
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.components import Component, Stateful
 from swarmfill.torch.state.extras import LAMBDAS, LambdasComponent
+from swarmfill.torch.state.names import plain
 from swarmfill.torch.state.sharding import (
     Sharding,
     is_sharded,
     local,
+    placed_like,
     require_no_unseen_ddp,
     rows_in,
     sharding_of,
@@ -39,9 +42,10 @@ def open_model(
     constant_buffers: Sequence[str],
     local_buffers: Sequence[str],
     device: torch.device | str | None,
+    data_mesh: DeviceMesh | None = None,
 ) -> tuple[Weights, Team | None]:
     """The weights as one process would hold them, and the ranks over which they are spread."""
-    if not (sharding := sharding_of(model)):
+    if not (sharding := sharding_of(model, data_mesh)):
         weights = Weights(model, constant_buffers, local_buffers, device)
         require_no_inner_ddp(model)
         require_no_unseen_ddp(model)
@@ -58,7 +62,7 @@ class Team:
         self, sharding: Sharding, constant_buffers: Sequence[str], local_buffers: Sequence[str]
     ) -> None:
         self._sharding = sharding
-        self.node = node = Node(sharding.groups, sharding.device, room_for(sharding.model))
+        self.node = node = Node(sharding, room_for(sharding.model))
         self.wholes = Wholes(sharding, node)
         self.weights = Weights(self.wholes.model, constant_buffers, local_buffers, sharding.device)
         self.weights.source = sharding.model
@@ -180,6 +184,14 @@ class Team:
         self.call(name, lead)
         placed, self._placed = self._placed, {}
         return placed
+
+    def placed(self, buffers: Tensors) -> dict[str, torch.Tensor]:
+        """Those of these whole tensors that the program's model holds as DTensors become such."""
+        own = {plain(n): each for n, each in self._sharding.model.named_buffers("", True, False)}
+        return {
+            name: placed_like(own[name], each) if is_sharded(own.get(name)) else each
+            for name, each in buffers.items()
+        }
 
     def window(self, shape: Sequence[int], dtype: torch.dtype = torch.float32) -> torch.Tensor:
         """The same shared memory each time, through which up to a model's values can pass."""

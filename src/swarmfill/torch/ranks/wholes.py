@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any, NamedTuple
 
 import torch
@@ -20,14 +20,20 @@ from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
 from swarmfill.torch.state.names import modules_of
 from swarmfill.torch.state.sharding import (
     Sharding,
-    holds_alone,
+    can_lie_in_whole,
+    copy_rows,
+    is_replicated,
     is_sharded,
     local,
     move,
+    note_write,
+    placed_like,
+    reduce_gradients,
     rows_in,
     speaks_for,
     standing_for,
 )
+from swarmfill.torch.state.tensors import PLAIN
 from swarmfill.torch.state.weights import Weights
 
 _SHARD = "_swarmfill_shard"
@@ -42,6 +48,31 @@ class _Param(NamedTuple):
     gradient: torch.Tensor
 
 
+class _Unsharded(MutableMapping[str, Any]):
+    """A module's buffers. One that is a replicated DTensor shows as this rank's plain tensor."""
+
+    def __init__(self, buffers: dict[str, Any]) -> None:
+        self._buffers = buffers
+
+    def __getitem__(self, key: str) -> Any:
+        buffer = self._buffers[key]
+        return buffer._local_tensor if is_replicated(buffer) else buffer
+
+    def __setitem__(self, key: str, buffer: Any) -> None:
+        if is_replicated(self._buffers.get(key)):
+            buffer = placed_like(self._buffers[key], buffer)
+        self._buffers[key] = buffer
+
+    def __delitem__(self, key: str) -> None:
+        del self._buffers[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._buffers)
+
+    def __len__(self) -> int:
+        return len(self._buffers)
+
+
 class _Shadow(torch.nn.Module):
     """Has a module's very buffers, and other parameters."""
 
@@ -49,7 +80,7 @@ class _Shadow(torch.nn.Module):
         super().__init__()
         vars(self).update(
             real=real,
-            _buffers=real._buffers,
+            _buffers=_Unsharded(real._buffers),
             _non_persistent_buffers_set=real._non_persistent_buffers_set,
         )
         self._parameters.update({k: wholes.get(id(p)) for k, p in real._parameters.items()})
@@ -115,7 +146,8 @@ class Wholes:
         blank = {id(self._params[name].own) for name in self._blank}
         for own, whole, values, _ in self._kept:
             # Rows on the CPU that no other rank writes can lie in the whole, and need no copying.
-            if local(own).is_cpu and (whole is own or holds_alone(own)):
+            can_lie = type(own) in PLAIN if whole is own else can_lie_in_whole(own, self._node.size)
+            if can_lie and local(own).is_cpu:
                 rows = rows_in(values, own)
                 move(own, rows if id(own) in blank else rows.copy_(local(own)))
         self._sharding.follow_moves()
@@ -170,8 +202,8 @@ class Wholes:
         for each in self._params.values():
             each.whole.requires_grad_(each.own.requires_grad)
         for own, whole, values, _ in self._kept:
-            if whole is not own and speaks_for(own, self._node.rank):
-                _copy(rows_in(values, own), local(own))
+            if whole is not own and speaks_for(own, self._node.speaker):
+                copy_rows(values, own)
         self._mark()
 
     def offer(self, everything: bool) -> list[bool]:
@@ -191,15 +223,17 @@ class Wholes:
         for own, whole, values, _ in self._changed(everything):
             if whole is not own:
                 _copy(local(own), rows_in(values, own))
+                note_write(own)
         if everything:
             self._blank.clear()
         self._mark()
 
     def give_gradients(self) -> None:
         """On every rank, before the call that commits them."""
+        reduce_gradients(each.own for each in self._params.values())
         for own, _, _, gradient in self._kept:
-            if is_sharded(own) and own.grad is not None and speaks_for(own, self._node.rank):
-                rows_in(gradient, own).copy_(local(own.grad))
+            if is_sharded(own) and own.grad is not None and speaks_for(own, self._node.speaker):
+                copy_rows(gradient, own.grad)
 
     def take_gradients(self) -> None:
         """On rank 0. What the loop has done to a shard is then seen in its whole, and refused."""

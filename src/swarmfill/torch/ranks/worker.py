@@ -123,7 +123,7 @@ class RankWorker(Worker):
     def commit(
         self, loss: torch.Tensor | float | None = None, weight: float | None = None
     ) -> Commit:
-        """The ranks' weights add up. If none gives one, the worker weighs 1, as any other does."""
+        """The weights of ranks with different samples add up. With none, the worker weighs 1."""
         team = self._team
 
         def lead(given: list[tuple[float | None, float | None]]) -> Commit:
@@ -141,7 +141,7 @@ class RankWorker(Worker):
         given = [None if each is None else as_number(each) for each in (loss, weight)]
         result: Commit = self._call("commit", lead, Commit, given)
         team.wholes.drop_gradients()
-        team.feed.repeats = 1
+        team.feed.is_short = False
         return result
 
     @contextlib.contextmanager

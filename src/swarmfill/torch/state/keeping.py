@@ -10,7 +10,8 @@ from typing import Any
 import torch
 
 from swarmfill.torch.memory import assign
-from swarmfill.torch.state.sharding import is_sharded, local
+from swarmfill.torch.state.sharding import local, note_write
+from swarmfill.torch.state.tensors import PLAIN
 
 
 @contextlib.contextmanager
@@ -29,5 +30,6 @@ def values_kept(model: torch.nn.Module) -> Iterator[None]:
                 table[name] = before[name]
         for tensor, home, values in zip(tensors, homes, kept, strict=True):
             assign(home, values)
-            if not is_sharded(tensor):  # The program may have assigned to `data`.
+            note_write(tensor)
+            if type(tensor) in PLAIN:  # The program may have assigned to `data`.
                 tensor.data = home

@@ -1,22 +1,34 @@
-"""Finds how FSDP2 or DDP has spread a model over the ranks, and refuses what else there may be."""
+"""Finds how a model is spread over the ranks, and refuses a way that would let them drift apart."""
 
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import itertools
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
-from swarmfill.errors import UnsupportedValue
+from swarmfill.errors import ConfigError, UnsupportedValue
+from swarmfill.torch.memory import assign
 from swarmfill.torch.state.names import peeled
-from swarmfill.torch.state.tensors import PLAIN
+from swarmfill.torch.state.regions import Region, Split, region
+from swarmfill.torch.state.tensors import OWN_BYTES, PLAIN
+from swarmfill.torch.state.wrapped import drop_caches, unwrapped
+
+
+class Share(NamedTuple):
+    """This rank loads one of so many pieces of each batch. Other ranks may load the same."""
+
+    at: int
+    among: int
 
 
 @dataclass(frozen=True)
@@ -26,6 +38,9 @@ class Sharding:
     groups: list[dist.ProcessGroup]
     """One for each dimension of the mesh."""
     device: torch.device
+    share: Share
+    speaker: int
+    """The worker's rank 0, as the default process group counts it."""
     units: Sequence[Any] = ()
     """The modules that `fully_shard` was called on."""
     managed: Sequence[Any] = ()
@@ -67,23 +82,26 @@ class Sharding:
             module.reshard()
 
 
-def sharding_of(model: torch.nn.Module) -> Sharding | None:
+def sharding_of(model: torch.nn.Module, data_mesh: Any = None) -> Sharding | None:
     """None for a model that one process holds alone."""
     if not isinstance(model, torch.nn.Module):
         return None
     for bare in (each for each in peeled(model) if isinstance(each, DistributedDataParallel)):
         for name, param in bare.module.named_parameters():
             if is_sharded(param):
-                raise _tensor_parallel(f"model.{name}")
+                reason = "it is a DTensor under DDP. Use fully_shard, or its `replicate`, instead"
+                raise UnsupportedValue(f"model.{name}", reason)
             if name in bare.parameters_to_ignore:
                 raise UnsupportedValue(f"model.{name}", "DDP ignores it, so it differs by rank")
-        groups, unreduced = [bare.process_group], _unreduced(bare)
-        return Sharding(bare.module, groups, bare.device, wrapper=bare, unreduced=unreduced)
+        group, unreduced = bare.process_group, _unreduced(bare)
+        share = _share_in(data_mesh) if data_mesh else Share(group.rank(), group.size())
+        place = bare.device, share, dist.get_global_rank(group, 0)
+        return Sharding(bare.module, [group], *place, wrapper=bare, unreduced=unreduced)
     units: list[Any] = [m for m in model.modules() if hasattr(type(m), "_get_fsdp_state")]
     for module in units:
         module.reshard()
     params: dict[str, Any] = dict(model.named_parameters("model"))
-    if (first := next(filter(is_sharded, params.values()), None)) is None:
+    if not (meshes := [each.device_mesh for each in params.values() if is_sharded(each)]):
         return None
     managed = {
         id(each.sharded_param): each
@@ -91,12 +109,38 @@ def sharding_of(model: torch.nn.Module) -> Sharding | None:
         for group in _param_groups(module)
         for each in group.fsdp_params
     }
+    mesh = _widest(meshes)
+    if data_mesh is None and managed:  # That of the experts is narrower than the others'.
+        data_mesh = _widest(each.mesh_info.mesh for each in managed.values())
+    share, ranks = _share_in(data_mesh) if data_mesh else Share(0, 1), _ranks_of(mesh)
+    if data_mesh and not _ranks_of(data_mesh) <= ranks:
+        raise ConfigError("data_mesh has ranks that hold none of this model. Nothing was started.")
     for name, param in sorted(params.items(), key=lambda item: not is_sharded(item[1])):
-        _require_rows(name, param, managed.get(id(param)), first.device_mesh)
-    mesh = first.device_mesh
-    return Sharding(
-        model, mesh.get_all_groups(), torch.device(mesh.device_type), units, [*managed.values()]
-    )
+        if is_sharded(param):
+            _require_placed(name, param, ranks)
+        if share.among > 1 and id(param) not in managed and not _divides_among(param, len(ranks)):
+            raise UnsupportedValue(
+                name,
+                "it is outside fully_shard, so its gradient differs by rank. Call fully_shard on "
+                "the whole model, and ignore no parameter",
+            )
+    place = torch.device(mesh.device_type), share, _first_rank(mesh)
+    return Sharding(model, mesh.get_all_groups(), *place, units, [*managed.values()])
+
+
+def _widest(meshes: Iterable[Any]) -> Any:
+    return max(meshes, key=lambda mesh: mesh.size())
+
+
+def _ranks_of(mesh: Any) -> set[int]:
+    return set(mesh.mesh.flatten().tolist())
+
+
+def _share_in(mesh: Any) -> Share:
+    at = 0
+    for coordinate, size in zip(mesh.get_coordinate(), mesh.shape, strict=True):
+        at = at * size + coordinate
+    return Share(at, mesh.size())
 
 
 def _unreduced(wrapper: DistributedDataParallel) -> list[torch.nn.Parameter]:
@@ -172,39 +216,94 @@ def is_sharded(tensor: object) -> bool:
     return type(tensor).__name__ == "DTensor"
 
 
+def is_replicated(tensor: Any) -> bool:
+    """Whether it is a DTensor that each rank holds whole."""
+    return is_sharded(tensor) and _pieces_of(tensor) == 1
+
+
+def placed_like(replicated: Any, values: torch.Tensor) -> Any:
+    mesh, placements = replicated.device_mesh, replicated.placements
+    return type(replicated).from_local(values, mesh, placements, run_check=False)
+
+
 def local(tensor: Any) -> torch.Tensor:
-    """This rank's rows. Look them up each time: FSDP2 moves them at its first forward pass."""
-    rows: torch.Tensor = tensor._local_tensor if is_sharded(tensor) else tensor
-    return rows.detach()
+    """This rank's values. Look them up each time: FSDP2 moves them at its first forward pass."""
+    return unwrapped(_own(tensor)).detach()
 
 
-def first_value(tensor: Any) -> int:
-    """Where this rank's rows begin among the whole tensor's values, in C order."""
-    if not (is_sharded(tensor) and tensor.numel() and tensor.placements[-1].is_shard()):
-        return 0
-    mesh, rows = tensor.device_mesh, tensor.shape[0]
-    first_row = min(-(-rows // mesh.shape[-1]) * mesh.get_coordinate()[-1], rows)
-    return int(first_row * (tensor.numel() // rows))
+def note_write(tensor: Any) -> None:
+    """On every rank, once any has written to `local(tensor)`."""
+    drop_caches(_own(tensor))
+
+
+def _own(tensor: Any) -> Any:
+    return tensor._local_tensor if is_sharded(tensor) else tensor
+
+
+def region_of(tensor: Any) -> Region:
+    """Where this rank's values lie among the whole tensor's."""
+    splits = []
+    if is_sharded(tensor):
+        mesh = tensor.device_mesh
+        for each, ways, at in zip(
+            tensor.placements, mesh.shape, mesh.get_coordinate(), strict=True
+        ):
+            if ways > 1 and not each.is_replicate():
+                factor = int(getattr(each, "split_factor", 1))
+                splits.append(Split(each.dim % tensor.ndim, ways, at, factor))
+    return region(tuple(tensor.shape), tuple(splits))
 
 
 def rows_in(whole: torch.Tensor, tensor: torch.Tensor) -> torch.Tensor:
-    """The view of a whole tensor that this rank's rows of `tensor` stand for."""
+    """This rank's values of a whole tensor that is placed as `tensor` is. A view, if it can be."""
     if not is_sharded(tensor):
         return whole.detach()
-    own = local(tensor)
-    return whole.detach().view(-1).narrow(0, first_value(tensor), own.numel()).view(own.shape)
+    return region_of(tensor).take(whole.detach().view(-1)).view(local(tensor).shape)
 
 
-def speaks_for(tensor: Any, rank: int) -> bool:
-    """Of the ranks that hold the same rows, one reads them out."""
+def copy_rows(whole: torch.Tensor, tensor: torch.Tensor) -> None:
+    """Writes this rank's values of `tensor` to their places in the whole."""
+    if is_sharded(tensor):
+        region_of(tensor).put(whole.detach().view(-1), 0, local(tensor).reshape(-1))
+    else:
+        assign(whole, local(tensor))
+
+
+def speaks_for(tensor: Any, speaker: int | None) -> bool:
+    """Of the ranks that hold the same values, one reads them out. See `Sharding.speaker`."""
     if not is_sharded(tensor):
-        return not rank
-    places = zip(tensor.placements, tensor.device_mesh.get_coordinate(), strict=True)
-    return not any(at for placement, at in places if placement.is_replicate())
+        return speaker is None or speaker == dist.get_rank()
+    mesh = tensor.device_mesh
+    places = zip(tensor.placements, mesh.get_coordinate(), strict=True)
+    is_first = not any(at for placement, at in places if placement.is_replicate())
+    return is_first and speaker == _first_rank(mesh)
 
 
-def holds_alone(tensor: Any) -> bool:
-    return is_sharded(tensor) and all(each.is_shard() for each in tensor.placements)
+@functools.lru_cache(64)
+def _first_rank(mesh: Any) -> int:
+    return min(_ranks_of(mesh))
+
+
+def can_lie_in_whole(tensor: Any, ranks: int) -> bool:
+    """Whether no other rank has this rank's values, and they are side by side in the whole."""
+    is_plain = type(_own(tensor)) in PLAIN
+    return is_plain and _divides_among(tensor, ranks) and region_of(tensor).first is not None
+
+
+def _divides_among(tensor: Any, ranks: int) -> bool:
+    return is_sharded(tensor) and _pieces_of(tensor) == ranks
+
+
+def _pieces_of(tensor: Any) -> int:
+    places = zip(tensor.placements, tensor.device_mesh.shape, strict=True)
+    return math.prod(ways for each, ways in places if not each.is_replicate())
+
+
+def reduce_gradients(params: Iterable[Any]) -> None:
+    """On every rank. Tensor parallelism may leave a gradient as a sum that is yet to be made."""
+    for param in params:
+        if is_sharded(grad := param.grad) and grad.placements != param.placements:
+            param.grad = grad.redistribute(placements=param.placements)
 
 
 def move(param: Any, rows: torch.Tensor) -> None:
@@ -223,27 +322,20 @@ def _param_groups(module: Any) -> list[Any]:
     return [state._fsdp_param_group] if state._fsdp_param_group else []
 
 
-def _require_rows(name: str, param: Any, managed: Any, mesh: Any) -> None:
-    if not is_sharded(param):
+def _require_placed(name: str, param: Any, ranks: set[int]) -> None:
+    if (kind := type(local(param))) not in PLAIN:
+        raise UnsupportedValue(name, f"its shard is a {kind.__name__}, {OWN_BYTES}")
+    if not _ranks_of(param.device_mesh) <= ranks:
+        raise UnsupportedValue(
+            name, "its mesh has ranks that the model's widest lacks. Cut all from one mesh"
+        )
+    is_known = all(each.is_replicate() or hasattr(each, "dim") for each in param.placements)
+    if is_known:
+        rows, due = local(param), region_of(param)
+        is_known = rows.shape == due.shape or not (rows.numel() or due.size)
+    if not is_known:
         raise UnsupportedValue(
             name,
-            "it is outside fully_shard, so its gradient differs by rank. Call fully_shard on the "
-            "whole model, and ignore no parameter",
+            f"its placements {param.placements} do not say which values this rank holds. Place it "
+            "with Shard and Replicate",
         )
-    if managed is None or managed.is_dtensor:
-        raise _tensor_parallel(name)
-    if (kind := type(param._local_tensor)) not in PLAIN:
-        raise UnsupportedValue(name, f"its shard is a {kind.__name__}, whose bytes are its own")
-    if not (param.placements[-1].is_shard(0) or param.placements[-1].is_replicate()):
-        placement = param.placements[-1]
-        raise UnsupportedValue(name, f"it is placed as {placement!r}; shard it along dimension 0")
-    if param.device_mesh != mesh:
-        raise UnsupportedValue(name, "it is on another mesh than the model's first parameter")
-
-
-def _tensor_parallel(name: str) -> UnsupportedValue:
-    return UnsupportedValue(
-        name,
-        "it is sharded by tensor or expert parallelism, whose ranks share one batch, while each "
-        "rank of a worker trains on its own samples. Use only fully_shard or DDP inside a worker",
-    )

@@ -24,6 +24,11 @@ _NAMES = {
 }
 _DTYPES = {name: dtype for dtype, name in _NAMES.items()}
 PLAIN = (torch.Tensor, torch.nn.Parameter)
+OWN_BYTES = (
+    "a tensor subclass whose bytes are its own affair. Only the DiLoCos, and ranks under FSDP2, "
+    "can train one, and only if it wraps one plain tensor. Keep a quantized base out of the module "
+    "that you hand over, and have each worker load it"
+)
 _CPU = torch.device("cpu")
 
 Reduce = Callable[[Any, str], Any]
@@ -48,7 +53,7 @@ def spec_of(name: str, tensor: torch.Tensor) -> Tensor:
             )
         if torch.nn.parameter.is_lazy(tensor):
             raise UnsupportedValue(name, "it has no shape yet; run one forward pass first")
-        raise UnsupportedValue(name, f"{kind} is a tensor subclass, whose bytes are its own affair")
+        raise UnsupportedValue(name, f"{kind} is {OWN_BYTES}")
     if tensor.is_meta:
         raise UnsupportedValue(name, "it is on the meta device; call to_empty() first")
     if tensor.layout is not torch.strided or tensor.is_quantized or tensor.is_nested:

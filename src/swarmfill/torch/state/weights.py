@@ -18,6 +18,7 @@ from swarmfill.torch.memory import assign
 from swarmfill.torch.state.meta import Unset
 from swarmfill.torch.state.names import modules_of, plain
 from swarmfill.torch.state.tensors import spec_of
+from swarmfill.torch.state.wrapped import unwrapped
 
 MAX_SEEDED_BYTES = 16 << 20
 _REPLICATE = "torch.distributed._composable.replicate"
@@ -160,7 +161,7 @@ class Weights:
         return {name: getattr(module, key) for name, (module, key) in self._buffers.items()}
 
     def _replicate(self, name: str, tensor: torch.Tensor) -> None:
-        spec_of(name, tensor)
+        spec_of(name, unwrapped(tensor))
         if getattr(tensor, "_is_flat_param", False):
             raise UnsupportedValue(name, "it is sharded (FSDP); a worker must hold whole tensors")
         if (first := self.names.setdefault(id(tensor), name)) == name:

@@ -10,18 +10,21 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from swarmfill.outer import buffers
 from swarmfill.outer.buffers import Values
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.schemes.local.frozen import Frozen, can_average, matching
-from swarmfill.torch.state.sharding import first_value, is_sharded, local, speaks_for
+from swarmfill.torch.state.sharding import is_sharded, local, region_of, speaks_for
 from swarmfill.torch.state.weights import Weights
 
 log = logging.getLogger(__name__)
 
 ALL = slice(0, None)
+_Places = slice | NDArray[np.int64]
+"""Only the values of a shard may lie apart."""
 
 
 class Room(NamedTuple):
@@ -72,7 +75,7 @@ class Averaged:
         self.size = self._edges[-1]
         self.settings: dict[str, Any] = {"the synced buffers' size": self.size} if self.size else {}
         self.settings |= {f"the frozen {name}": "averaged" for name in frozen.live}
-        self._rank = team.node.rank if team else 0
+        self._speaker = team.node.speaker if team else None
         self._read_rows = team.node.task(self._read_own_rows) if team else None
         self._write = team.node.task(self._write_own) if team else self._write_own
         self._hand = team.node.task(self._take) if team else self._take
@@ -195,9 +198,9 @@ class Averaged:
         """With NaN for the values that are another rank's to tell."""
         values = np.full(len(range(self.size)[window]), np.nan, np.float32)
         for name, buffer, own, flat in self._pieces(window):
-            if speaks_for(self.frozen.live.get(name, buffer), self._rank):
+            if speaks_for(self.frozen.live.get(name, buffer), self._speaker):
                 # After `numpy()` on a view of it, the buffer could never be resized.
-                torch.from_numpy(values)[flat] = buffer.detach().reshape(-1)[own].cpu()
+                torch.from_numpy(values)[flat] = buffer.detach().reshape(-1)[own].float().cpu()
         return values
 
     def _rounded(self, window: slice, values: Values) -> Values:
@@ -217,7 +220,7 @@ class Averaged:
 
     def _pieces(
         self, window: slice, wholes: bool = False
-    ) -> Iterator[tuple[str, torch.Tensor, slice, slice]]:
+    ) -> Iterator[tuple[str, torch.Tensor, slice, _Places]]:
         """Each buffer in the window, and the shared range as it and the window count it.
 
         Of a Parameter it gives this rank's rows, or its copy if `wholes`.
@@ -231,10 +234,16 @@ class Averaged:
                 if not (torch.is_tensor(buffer) and buffer.shape == self._shapes[name]):
                     continue
             else:
-                buffer, begins = local(param), begins + first_value(param)
-            if (low := max(start, begins)) < (high := min(stop, begins + buffer.numel())):
-                own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
-                yield name, buffer, own, flat
+                buffer = param
+            region, low = region_of(buffer), start - begins
+            if (own := region.own(low, stop - begins)).start == own.stop:
+                continue
+            flat: _Places
+            if region.first is None:
+                flat = region.take(torch.arange(stop - start, device="cpu"), low).numpy()
+            else:
+                flat = slice(region.first + own.start - low, region.first + own.stop - low)
+            yield name, buffer if param is None else local(param), own, flat
 
 
 def copy_with(buffer: torch.Tensor, own: slice, values: Values) -> torch.Tensor:

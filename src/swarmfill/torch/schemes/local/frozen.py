@@ -17,7 +17,7 @@ from swarmfill.torch.memory import assign, tensor_over
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.names import plain
-from swarmfill.torch.state.sharding import local, rows_in, speaks_for
+from swarmfill.torch.state.sharding import copy_rows, local, rows_in, speaks_for
 from swarmfill.torch.state.weights import MAX_SEEDED_BYTES, Weights
 
 _LONGEST_VECTOR = 1024
@@ -45,7 +45,7 @@ class Frozen:
             name: torch.zeros_like(weights.replicated[name].detach(), device="cpu")
             for name in names
         }
-        self._rank = team.node.rank if team else 0
+        self._speaker = team.node.speaker if team else None
         self._gather = team.node.task(self._own_rows) if team else lambda: [self._own_rows()]
         self._scatter = team.node.task(self._take) if team else self._take
 
@@ -53,7 +53,10 @@ class Frozen:
         """Copies the model's values."""
         by_rank = self._gather() if self.live else []
         for at, copy in enumerate(self.copies.values()):
-            assign(copy, _like(copy, b"".join(rows[at] for rows in by_rank)))
+            whole = torch.zeros(copy.nbytes, dtype=torch.uint8, device="cpu")
+            for content in filter(None, (rows[at] for rows in by_rank)):
+                whole |= tensor_over(content)
+            assign(copy, whole.view(copy.dtype).view(copy.shape))
 
     def hand_out(self) -> None:
         """Gives the model the copies' values."""
@@ -61,8 +64,12 @@ class Frozen:
             self._scatter(list(map(_bytes_of, self.copies.values())))
 
     def _own_rows(self) -> list[bytes]:
-        live = self.live.values()
-        return [_bytes_of(each) if speaks_for(each, self._rank) else b"" for each in live]
+        """Each whole, with zeros for the values that are another rank's to tell."""
+        wholes = [torch.zeros(p.shape, dtype=p.dtype, device="cpu") for p in self.live.values()]
+        for whole, param in zip(wholes, self.live.values(), strict=True):
+            if speaks_for(param, self._speaker):
+                copy_rows(whole, param)
+        return list(map(_bytes_of, wholes))
 
     def _take(self, contents: Sequence[bytes]) -> None:
         for param, content in zip(self.live.values(), contents, strict=True):
@@ -87,7 +94,9 @@ def _chosen(
     weights: Weights, trained: Collection[str], patterns: Sequence[str] | None
 ) -> list[str]:
     params = {n: p for n, p in weights.replicated.items() if isinstance(p, torch.nn.Parameter)}
-    sharers = Counter(each.data_ptr() for each in weights.replicated.values() if each.numel())
+    sharers = Counter(
+        local(each).data_ptr() for each in weights.replicated.values() if each.numel()
+    )
     fit = [
         name
         for name, param in params.items()

@@ -31,7 +31,7 @@ from swarmfill.torch.schemes.local.schedules import Schedules
 from swarmfill.torch.schemes.local.ties import twins_among
 from swarmfill.torch.schemes.scaling import expects_overflow, undo_backoffs, unscale, update_scale
 from swarmfill.torch.state.finite import all_finite, norm_of
-from swarmfill.torch.state.sharding import local
+from swarmfill.torch.state.sharding import local, speaks_for
 from swarmfill.torch.state.weights import Weights
 
 log = logging.getLogger(__name__)
@@ -95,8 +95,9 @@ class Inner:
         self._is_by_recipe = False
         self._marked: list[Checksum] = []
         self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
-        self.agree: Callable[[bool], bool] = bool
-        """Returns whether a condition holds on all of the worker's ranks."""
+        self.total: Callable[[float], float] = float
+        """Adds up a number over the worker's ranks."""
+        self.speaker: int | None = None
         self.keep_scale()
 
     def step(
@@ -121,11 +122,11 @@ class Inner:
             self._norm, self._had_gradient = 0.0, False
             return True
         unscale(scaler, self._optimizers)
-        self._norm = norm_of(gradients)
-        self._had_gradient = not self.agree(self._norm == 0)
-        if finite := self.agree(math.isfinite(self._norm) or all_finite(gradients)):
+        self._norm = self._norm_of(gradients)
+        self._had_gradient = self._norm != 0
+        if finite := math.isfinite(self._norm) or self.agree(all_finite(gradients)):
             if self._clip_norm:
-                torch.nn.utils.clip_grad_norm_(self.stepped.values(), self._clip_norm)
+                _clip(gradients, self._norm, self._clip_norm)
             if muted:
                 mute_gradients(params := self.params.values(), muted)
                 for first, twin in self._twins:
@@ -139,6 +140,15 @@ class Inner:
             )
         update_scale(scaler, finite or not backs_off, gradients[0].device)
         return finite
+
+    def agree(self, holds: bool) -> bool:
+        """Whether a condition holds on all of the worker's ranks."""
+        return not self.total(float(not holds))
+
+    def _norm_of(self, gradients: Sequence[torch.Tensor]) -> float:
+        """Over all ranks, with each value counted once. It needs no collective, on any meshes."""
+        own = norm_of(each for each in gradients if speaks_for(each, self.speaker))
+        return math.sqrt(self.total(own * own))
 
     def gradient_norm(self) -> float:
         """Of the last step, before any clipping."""
@@ -317,3 +327,10 @@ class Inner:
             if not param.is_floating_point():
                 raise ConfigError(f"DiLoCo cannot train {name!r}, which is {param.dtype}")
         return trained
+
+
+def _clip(gradients: Sequence[torch.Tensor], norm: float, most: float) -> None:
+    """As `clip_grad_norm_` does, in float32. Most steps need no pass over the gradients."""
+    factor = float(most / (torch.tensor(norm, dtype=torch.float32, device="cpu") + 1e-6))
+    if factor < 1:
+        torch._foreach_mul_(list(map(local, gradients)), factor)

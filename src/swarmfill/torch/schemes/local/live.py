@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import torch
 
@@ -15,7 +16,8 @@ from swarmfill.outer.passes import Passes
 from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
 from swarmfill.torch.schemes.dither import MORE_BITS, dithered
-from swarmfill.torch.state.sharding import first_value, local, speaks_for
+from swarmfill.torch.state.regions import Region
+from swarmfill.torch.state.sharding import local, note_write, region_of, speaks_for
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
 """For a parameter, this rank's rows of an optimizer's own copies. They move as it does."""
@@ -31,18 +33,42 @@ def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]
             if start <= begins and begins + param.numel() <= end:
                 param.grad = None
                 continue
-            rows, first = local(grad.to_dense() if grad.is_sparse else grad), first_value(param)
+            rows = local(grad.to_dense() if grad.is_sparse else grad)
             with _flat(rows) as values:
-                values[max(start - begins - first, 0) : max(end - begins - first, 0)] = 0
+                values[region_of(param).own(start - begins, end - begins)] = 0
             if grad.is_sparse:
                 param.grad = rows.to_sparse(grad.sparse_dim())
         begins += param.numel()
 
 
+class _Piece(NamedTuple):
+    """What a rank holds of one parameter in one part."""
+
+    param: torch.Tensor
+    rows: torch.Tensor
+    own: slice
+    """Of the `rows`, seen flat."""
+    region: Region
+    start: int
+    """Where the part begins among the parameter's values. It may be before the first."""
+
+    @property
+    def values(self) -> torch.Tensor:
+        return self.rows.reshape(-1)[self.own]
+
+    def among(self, part: torch.Tensor) -> torch.Tensor:
+        return self.region.take(part, self.start)
+
+    def copy_to(self, part: torch.Tensor) -> None:
+        for target, source in self.region.pairs(part, self.start, self.values):
+            copy_values(target, source)
+
+
 class Live:
     """Reads and writes the model's parts in logical order, whatever their memory format.
 
-    Of sharded parameters, it reads and writes only the rows of this `rank`.
+    Of sharded parameters, it reads and writes only this rank's values. See
+    `Sharding.speaker`.
     """
 
     def __init__(
@@ -50,11 +76,11 @@ class Live:
         params: Iterable[torch.Tensor],
         parts: int,
         copies: Copies = lambda _: (),
-        rank: int = 0,
+        speaker: int | None = None,
     ) -> None:
         self._params, self._copies = list(params), copies
-        self._firsts = list(map(first_value, self._params))
-        self._reads = all(speaks_for(param, rank) for param in self._params)
+        self._regions = list(map(region_of, self._params))
+        self._speaks = [speaks_for(param, speaker) for param in self._params]
         self._starts = list(itertools.accumulate(map(torch.numel, self._params), initial=0))
         self._edges = edges(self._starts[-1], parts)
         self.ranges = list(itertools.pairwise(self._edges))
@@ -76,41 +102,43 @@ class Live:
         ]
 
     def read(self, part: int, out: torch.Tensor) -> None:
-        for _, param, own, flat in self._pieces(part) if self._reads else ():
-            copy_values(out[flat], param.reshape(-1)[own])
+        for piece in self._pieces(part, spoken_for=True):
+            piece.copy_to(out)
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
         """Copies only the changed pieces, since `out` may be more precise. True if there were
         any.
         """
         changed = False
-        for _, param, own, flat in self._pieces(part) if self._reads else ():
-            if not torch.equal(out[flat].to(param), values := param.reshape(-1)[own]):
-                out[flat], changed = values, True
+        for piece in self._pieces(part, spoken_for=True):
+            if not torch.equal(piece.among(out).to(piece.rows), piece.values):
+                piece.copy_to(out)
+                changed = True
         return changed
 
     def write(self, part: int, values: torch.Tensor) -> None:
-        for param, rows, own, flat in self._pieces(part):
-            for each in self._copies(param):
+        for piece in self._pieces(part):
+            new = piece.among(values)
+            for each in self._copies(piece.param):
                 with _flat(each) as copy:
-                    before, after = (
-                        t.to(copy.device) for t in (rows.reshape(-1)[own], values[flat])
-                    )
-                    copy[own].sub_(before).add_(after)
-            with _flat(rows) as weights:
-                copy_values(weights[own], values[flat])
+                    copy[piece.own].sub_(piece.values.to(copy.device)).add_(new.to(copy.device))
+            with _flat(piece.rows) as weights:
+                copy_values(weights[piece.own], new)
+        self._note_write(part)
 
     def mirrors(self, part: int, dtype: torch.dtype) -> list[Mirror]:
         """The part's memory, for a caller that will write it from values of that type.
 
         There are none unless all of it can be written so.
         """
-        pieces = [(rows, own, flat) for _, rows, own, flat in self._pieces(part)]
-        if not all(takes_natively(rows, dtype) for rows, *_ in pieces):
+        pieces = list(self._pieces(part))
+        firsts = [p.region.first - p.start for p in pieces if p.region.first is not None]
+        if len(firsts) < len(pieces) or not all(takes_natively(p.rows, dtype) for p in pieces):
             return []
-        targets = [rows.view(-1)[own] for rows, own, _ in pieces]
+        targets = [piece.values for piece in pieces]
         torch.autograd.graph.increment_version(targets)
-        starts = (flat.start * dtype.itemsize for *_, flat in pieces)
+        self._note_write(part)
+        starts = (max(first, 0) * dtype.itemsize for first in firsts)
         widens = (each.dtype is not dtype for each in targets)
         return list(map(Mirror, starts, HostViews(targets).buffers, widens))
 
@@ -124,25 +152,29 @@ class Live:
 
     def add(self, part: int, values: torch.Tensor) -> None:
         turn = self._dice.getrandbits(16)  # A dither that follows from the last would be biased.
-        for param, rows, own, flat in self._pieces(part):
-            for each in (rows, *self._copies(param)):
+        for piece in self._pieces(part):
+            shift = piece.among(values)
+            for each in (piece.rows, *self._copies(piece.param)):
                 with _flat(each) as weights:
-                    _add(weights[own], values[flat].to(weights.device), turn)
+                    _add(weights[piece.own], shift.to(weights.device), turn)
+        self._note_write(part)
+
+    def _note_write(self, part: int) -> None:
+        for at in self._places(part):
+            note_write(self._params[at])
 
     def _places(self, part: int) -> range:
         """The indices of the parameters that overlap the part."""
         start, end = self.ranges[part]
         return range(bisect.bisect(self._starts, start) - 1, bisect.bisect_left(self._starts, end))
 
-    def _pieces(self, part: int) -> Iterator[tuple[torch.Tensor, torch.Tensor, slice, slice]]:
-        """Each parameter in the part, its rows, and the shared range as each counts it."""
+    def _pieces(self, part: int, spoken_for: bool = False) -> Iterator[_Piece]:
         start, end = self.ranges[part]
         for at in self._places(part):
-            rows, begins = local(self._params[at]), self._starts[at] + self._firsts[at]
-            low, high = max(start, begins), min(end, begins + rows.numel())
-            if low < high:
-                own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
-                yield self._params[at], rows, own, flat
+            param, region, begins = self._params[at], self._regions[at], self._starts[at]
+            own = region.own(start - begins, end - begins)
+            if own.start < own.stop and (self._speaks[at] or not spoken_for):
+                yield _Piece(param, local(param), own, region, start - begins)
 
 
 def _add(weights: torch.Tensor, shift: torch.Tensor, turn: int) -> None:

@@ -31,7 +31,7 @@ class _SpreadInner:
         self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
         self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
         self.recipes = inner.recipes
-        team.guard, inner.agree = inner.guarded, team.node.all
+        team.guard, inner.total, inner.speaker = inner.guarded, team.node.total, team.node.speaker
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))
 
@@ -51,7 +51,7 @@ class SpreadLive(Live):
     def __init__(
         self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies
     ) -> None:
-        super().__init__(params, parts, copies, team.node.rank)
+        super().__init__(params, parts, copies, team.node.speaker)
         self._team = team
         self._move = team.node.task(self._move_own)
         self._write_elsewhere, self._half = team.node.task_for_others(self._write_own), 0

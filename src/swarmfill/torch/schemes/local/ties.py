@@ -13,6 +13,7 @@ import torch
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch.memory import extent_bytes
 from swarmfill.torch.state.tensors import PLAIN
+from swarmfill.torch.state.wrapped import unwrapped
 
 
 class _Place(NamedTuple):
@@ -26,7 +27,7 @@ def twins_among(tensors: Mapping[str, torch.Tensor], trained: Collection[str]) -
     """The later names of each trained tensor's very values, with the first. Refuses any overlap."""
     places = [
         _Place(name, each, each.data_ptr(), each.data_ptr() + extent_bytes(each))
-        for name, each in tensors.items()
+        for name, each in ((name, unwrapped(each)) for name, each in tensors.items())
         if type(each) in PLAIN and each.numel()
     ]
     twins, reaching = dict[str, str](), list[_Place]()

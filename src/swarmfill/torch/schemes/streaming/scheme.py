@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler
+from torch.distributed.device_mesh import DeviceMesh
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -109,6 +110,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         averaged_parameters: Sequence[str] | None = None,
         device: torch.device | str | None = None,
         outer_device: torch.device | str = "cpu",
+        data_mesh: DeviceMesh | None = None,
         after_load: Callable[[], object] | None = None,
     ) -> None:
         samplers, settings = sampler_entries(sampler, inner_steps=None)
@@ -120,7 +122,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         rule = Rule(bits, self._named.get("outer_rate", 1.0), self._named.get("outer_momentum", 0))
         inner_steps = require_whole("inner_steps", inner_steps, 1)
         self._model = model
-        weights, team = open_model(model, constant_buffers, local_buffers, device)
+        weights, team = open_model(model, constant_buffers, local_buffers, device, data_mesh)
         self.team = team
         self._inner = self._spread(
             weights,
@@ -296,7 +298,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         read = functools.partial(self._copy_synced, stale)
         weights = self.team.sharded("synced", read) if self.team else read()
         self._inner.mark_given(weights.values())
-        return weights | self._averaged.synced()
+        buffers = self._averaged.synced()
+        return weights | (self.team.placed(buffers) if self.team else buffers)
 
     def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
         if self._life:
