@@ -20,7 +20,8 @@ enum { BLOCK_BYTES = 64 << 10, HASH_BYTES = 16, KEY_BYTES = 32, IDENTITY_BYTES =
                                .tp_basicsize = sizeof(name), .tp_new = type##_new,            \
                                .tp_dealloc = (destructor)type##_dealloc, __VA_ARGS__}
 
-extern PyTypeObject MemoryType, ScanType, SinkType, StageType, InletType, OutletType;
+extern PyTypeObject MemoryType, ScanType, SinkType, StageType, InletType, OutletType, TrustType, SessionType;
+extern PyObject *TlsError;
 
 static inline size_t block_count(size_t bytes) { return (bytes + BLOCK_BYTES - 1) / BLOCK_BYTES; }
 static inline size_t block_size(size_t bytes, size_t block) {

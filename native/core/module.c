@@ -50,7 +50,7 @@ static void widen_descriptor_table(void) {
 }
 
 PyMODINIT_FUNC PyInit__native(void) {
-    PyTypeObject *types[] = {&MemoryType, &ScanType, &SinkType, &StageType, &InletType, &OutletType};
+    PyTypeObject *types[] = {&MemoryType, &ScanType, &SinkType, &StageType, &InletType, &OutletType, &TrustType, &SessionType};
     /* OpenSSL's exit handler would free its tables under streams that are still closing. A copy
        of our own would look for its settings in the folder where it was built, which is anyone's. */
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT | (STATIC_OPENSSL ? OPENSSL_INIT_NO_LOAD_CONFIG : 0), NULL);
@@ -62,7 +62,8 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
         if (PyModule_AddType(module, types[at]) < 0) Py_CLEAR(module);
-    if (module && (PyModule_AddIntMacro(module, BLOCK_BYTES) || PyModule_AddIntMacro(module, HASH_BYTES) ||
+    if (module && !(TlsError = PyErr_NewException("swarmfill._native.TlsError", PyExc_ConnectionError, NULL))) Py_CLEAR(module);
+    if (module && (PyModule_AddObjectRef(module, "TlsError", TlsError) || PyModule_AddIntMacro(module, BLOCK_BYTES) || PyModule_AddIntMacro(module, HASH_BYTES) ||
                    PyModule_AddStringConstant(module, "OPENSSL_VERSION", OpenSSL_version(OPENSSL_VERSION_STRING)) ||
                    PyModule_AddObjectRef(module, "OPENSSL_IS_STATIC", STATIC_OPENSSL ? Py_True : Py_False) ||
                    PyModule_AddIntConstant(module, "KEY_BYTES", sizeof(Key))))

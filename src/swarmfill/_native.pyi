@@ -283,3 +283,38 @@ class Outlet(_End):
 
     def path(self) -> tuple[int, int, float, float]:
         """The fields of `bulk.pacer.Path`."""
+
+class TlsError(ConnectionError):
+    """`strerror` is OpenSSL's reason. `errno` is its verdict on the peer's certificate, or 0."""
+
+@final
+class Trust:
+    """Whom one end accepts, and what it shows. All three are in PEM."""
+
+    def __new__(cls, authorities: bytes, chain: bytes, key: bytes, /) -> Trust:
+        """Raises `TlsError` with "authority", "damaged" (the chain or the key) or "mismatch"."""
+
+@final
+class Session:
+    """One end of a TLS connection, for one thread at a time. Once it has failed it stays failed."""
+
+    def __new__(cls, trust: Trust, accepts: bool, /) -> Session: ...
+    @property
+    def is_established(self) -> bool: ...
+    @property
+    def has_ended(self) -> bool:
+        """The peer has said goodbye."""
+
+    def open(self, received: ReadableBuffer, /) -> bytes:
+        """Goes on with the handshake, and returns what the whole records so far hold."""
+
+    def output(self) -> bytes:
+        """What `open` has left to send. `seal` and `goodbye` return it too, ahead of their own."""
+
+    def seal(self, plain: ReadableBuffer, /) -> bytes: ...
+    def goodbye(self) -> bytes: ...
+    def peer(self) -> tuple[str, float]:
+        """Its subject, and the first expiry in its verified chain.
+
+        The subject is escaped as in RFC 2253, but in the certificate's own order.
+        """

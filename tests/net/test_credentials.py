@@ -1,4 +1,3 @@
-import contextlib
 import shutil
 import ssl
 import stat
@@ -10,55 +9,19 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.x509.oid import NameOID
 
+from swarmfill._native import TlsError
 from swarmfill.errors import CredentialsError
 from swarmfill.net import authority, signatures
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import Revocations
-
-
-class Run:
-    def __init__(self, folder):
-        self.folder = folder
-        self.root = Authority.create(folder / "run")
-        self.oslo, self.lima = self.lab("oslo"), self.lab("lima")
-
-    def lab(self, name):
-        self.root.issue(self.folder / name, f"{name}/")
-        return Authority.load(self.folder / name)
-
-    def worker(self, signer, name, **options):
-        signer.issue(self.folder / name, name, **options)
-        return self.folder / name
-
-
-@pytest.fixture
-def run(tmp_path):
-    return Run(tmp_path)
-
-
-def accept(server, client_context):
-    """The client, as the server identifies it."""
-    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ends = client_context.wrap_bio(down, up), server.server_context.wrap_bio(up, down, True)
-    for end in ends * 2:
-        with contextlib.suppress(ssl.SSLWantReadError):
-            end.do_handshake()
-    return server.identify(ends[1])
-
-
-def showing(folder=None):
-    """A client that checks nothing, so that only the server's judgement counts."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    if folder:
-        context.load_cert_chain(folder / "worker.pem", folder / "worker.key")
-    return context
+from tests.net.runs import Run, accept, showing
+from tests.net.runs import run as run
 
 
 def test_workers_of_different_labs_know_each_other(run):
     a, b = (Credentials.load(run.worker(*each)) for each in [(run.oslo, "a"), (run.lima, "b")])
-    assert accept(a, b.client_context) == b.identity
+    assert accept(a, showing(b.folder)) == b.identity
     assert (b.name, b.lab) == ("lima/b", "lima")
     keys = list(run.folder.rglob("*.key"))
     assert [stat.S_IMODE(key.stat().st_mode) for key in keys] == [0o600] * 5
@@ -70,7 +33,7 @@ def test_strangers_and_old_protocols_are_refused(run):
     old = showing(own)
     old.maximum_version = ssl.TLSVersion.TLSv1_2
     for context in (showing(), showing(stranger), old):
-        with pytest.raises(ssl.SSLError):
+        with pytest.raises(TlsError):
             accept(Credentials.load(own), context)
 
 
@@ -89,7 +52,7 @@ def test_a_lab_cannot_sign_for_a_name_outside_its_own(run, subject):
     draft = authority._draft(name, run.oslo.certificate.subject, key, run.oslo.key, until, None)
     chain = [draft.sign(run.oslo.key, hashes.SHA256()), run.oslo.certificate]
     (folder / "worker.pem").write_bytes(authority._bundle(chain))
-    with pytest.raises((ssl.SSLCertVerificationError, CredentialsError)):
+    with pytest.raises((TlsError, CredentialsError)):
         accept(Credentials.load(run.worker(run.root, "a")), showing(folder))
 
 
@@ -141,7 +104,7 @@ def test_an_expired_certificate_is_refused_at_both_ends(run):
     old = run.worker(run.oslo, "old", days=-1)
     with pytest.raises(CredentialsError, match="has expired"):
         Credentials.load(old)
-    with pytest.raises(ssl.SSLCertVerificationError, match="expired"):
+    with pytest.raises(TlsError, match="expired"):
         accept(Credentials.load(run.worker(run.oslo, "a")), showing(old))
 
 

@@ -19,6 +19,7 @@ from swarmfill.net.revocation import Revocation
 from swarmfill.transfer.background import Background
 from tests.net.keys import TEXT
 from tests.net.keys import keys as keys
+from tests.net.runs import showing
 from tests.ports import free_port
 
 
@@ -164,7 +165,7 @@ def test_the_refused_count_as_strangers_until_they_are_gone(keys, monkeypatch):
         """It never answers the goodbye, which would hold the descriptor."""
         sock = socket.create_connection(address.split(":"))
         sock.sendall(Service.STATUS.value)
-        secured = keys["b"].client_context.wrap_socket(sock)
+        secured = showing(keys["b"].folder).wrap_socket(sock)
         assert b"revoked" in secured.recv(1000)
         return secured
 

@@ -193,11 +193,11 @@ def test_a_run_that_has_expired_is_saved_once_its_certificate_is_renewed(run):
 @pytest.mark.parametrize("other", [None, "b"])
 def test_a_damaged_certificate_or_another_workers_is_not_taken_up(run, caplog, other):
     credentials = Credentials.load(run.keys["a"])
-    before = credentials.identity, credentials.server_context
+    before = credentials.identity, credentials.trust
     for name in ("worker.pem", "worker.key"):
         (run.keys["a"] / name).write_bytes((run.keys[other] / name).read_bytes() if other else b"?")
     credentials.renew(), credentials.renew()
-    assert (credentials.identity, credentials.server_context) == before
+    assert (credentials.identity, credentials.trust) == before
     assert caplog.text.count("is not used") == 1
 
 

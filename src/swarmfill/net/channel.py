@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import logging
 import time
 from collections import deque
 from typing import TypeVar, cast
@@ -20,14 +19,6 @@ _CHUNK_BYTES = 256 << 10
 _READ_AHEAD_BYTES = 1 << 20
 _LINGER_S = 10.0
 _PADDING = (b"", b"")
-
-
-def _is_news(record: logging.LogRecord) -> bool:
-    """uvloop warns of writes that follow a peer's death, before it has told the writer of that."""
-    return (record.pathname, record.msg) != (__file__, "SSL connection is closed")
-
-
-logging.getLogger("asyncio").addFilter(_is_news)
 
 
 class Channel(asyncio.Protocol):
@@ -78,7 +69,7 @@ class Channel(asyncio.Protocol):
             and self._writable
             and not (self._outbox or self._transport.is_closing())
         ):
-            self._transport.write(frames.HEADER.pack(0, 0))
+            self._write(frames.HEADER.pack(0, 0))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[T]) -> tuple[T, bytes]:
         """The next message and payload. Raises `ConnectionError` or `ProtocolError`."""
@@ -94,7 +85,7 @@ class Channel(asyncio.Protocol):
         """Sends what is queued, for a bounded time, and closes."""
         if not self.closed:
             self._fail(ConnectionResetError("the connection was closed"))
-            self._linger = self._loop.call_later(_LINGER_S, self.abort)
+            self._abort_later()
             self._flush()
 
     def abort(self, failure: Exception | None = None) -> None:
@@ -134,9 +125,18 @@ class Channel(asyncio.Protocol):
             allowance -= len(chunk)
             self._outbox_bytes -= len(chunk)
             self.sent_bytes += len(chunk)
-            self._transport.write(chunk)
+            self._write(chunk)
         if self.closed and not self._outbox and not self._transport.is_closing():
-            self._transport.close()
+            self._hang_up()
+
+    def _write(self, data: bytes | memoryview) -> None:
+        self._transport.write(data)
+
+    def _hang_up(self) -> None:
+        self._transport.close()
+
+    def _abort_later(self) -> None:
+        self._linger = self._linger or self._loop.call_later(_LINGER_S, self.abort)
 
     # What the transport calls.
 

@@ -1,6 +1,6 @@
 """A worker's proof of who it is, and its judgement of others'.
 
-This is on the critical path of a join, so it uses only the standard library's `ssl`.
+This is on the critical path of a join, so it does without `cryptography`.
 """
 
 from __future__ import annotations
@@ -8,13 +8,13 @@ from __future__ import annotations
 import contextlib
 import functools
 import logging
-import ssl
+import re
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-from swarmfill import shortage
+from swarmfill import _native, shortage
 from swarmfill.errors import CredentialsError
 from swarmfill.net.name_rules import LAB_NAME, WORKER_NAME
 from swarmfill.net.revocation import Revocations, Revoked
@@ -29,6 +29,7 @@ CERTIFICATE_FILE = "worker.pem"
 KEY_FILE = "worker.key"
 
 NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
+_SUBJECT = re.compile(f"(?:O=({LAB_NAME.pattern}),)?CN=({WORKER_NAME.pattern})", re.ASCII)
 
 
 @dataclass(frozen=True)
@@ -39,16 +40,15 @@ class Identity:
     """`lab/worker`, or just `worker` if the run's authority signed it."""
     lab: str
     """Empty if the run's authority signed it."""
-    serial: int
-    not_after: str
+    expires_at_s: float
 
     @property
-    def expires_at_s(self) -> float:
-        return ssl.cert_time_to_seconds(self.not_after)
+    def expiry(self) -> str:
+        return time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(self.expires_at_s))
 
 
 class Credentials:
-    """TLS 1.3 contexts that show this worker's certificate and accept only this run's."""
+    """What shows this worker's certificate in a handshake, and accepts only this run's."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -64,20 +64,12 @@ class Credentials:
         self.revocations = Revocations(self.run_path, self.run_pem)
 
     @functools.cached_property
-    def client_context(self) -> ssl.SSLContext:
-        with _reading(self.folder):
-            return shortage.patiently(lambda: self._context(ssl.PROTOCOL_TLS_CLIENT))
-
-    @functools.cached_property
-    def server_context(self) -> ssl.SSLContext:
-        with _reading(self.folder):
-            context = shortage.patiently(lambda: self._context(ssl.PROTOCOL_TLS_SERVER))
-        context.num_tickets = 0
-        return context
+    def trust(self) -> _native.Trust:
+        return self._trusting(self.run_pem)
 
     @functools.cached_property
     def identity(self) -> Identity:
-        return self.identify(self._greet_self())
+        return self.identify(self._greet_self(self.trust))
 
     @functools.cached_property
     def name(self) -> str:
@@ -118,26 +110,27 @@ class Credentials:
             new = Credentials.load(self.folder)
             if new.name != self.name:
                 raise CredentialsError(f"It names {new.name}, and not {self.name}.")
-            if new._authorities() != self._authorities():
-                raise CredentialsError(f"The {RUN_FILE} beside it is of another run.")
+            try:
+                self._greet_self(trust := new._trusting(self.run_pem))
+            except CredentialsError:
+                raise CredentialsError(f"The {RUN_FILE} beside it is of another run.") from None
         except CredentialsError as error:
             if installed != self._refused:  # It is tried again, since its key may be on its way.
                 log.warning("The new certificate in %s is not used. %s", self.folder, error)
             self._refused = installed
             return
         self._installed = installed
-        self.client_context, self.server_context = new.client_context, new.server_context
-        self.identity = new.identity
-        log.info("%s has a new certificate, until %s.", self.name, new.identity.not_after)
+        self.trust, self.identity = trust, new.identity
+        log.info("%s has a new certificate, until %s.", self.name, new.identity.expiry)
 
     def refresh(self) -> None:
         """Takes up what has been put in the folder: a renewal, or revocations."""
         self._reread()
         self.renew()
 
-    def identify(self, connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
+    def identify(self, session: _native.Session) -> Identity:
         """Who is at the other end of a finished handshake. Refuses the revoked."""
-        identity = _identity(connection.getpeercert() or {})
+        identity = _identity(*session.peer())
         self.check(identity.name)
         return identity
 
@@ -161,53 +154,39 @@ class Credentials:
                 )
         require_private(self.key_path)
 
-    def _authorities(self) -> set[bytes]:
-        return {*self._trusting(ssl.PROTOCOL_TLS_CLIENT).get_ca_certs(binary_form=True)}
+    def _trusting(self, run_pem: bytes) -> _native.Trust:
+        def parse() -> _native.Trust:
+            shortage.require_addresses(_CONTEXT_BYTES)
+            own = self.certificate_path.read_bytes(), self.key_path.read_bytes()
+            try:
+                return _native.Trust(run_pem, *own)
+            except _native.TlsError as error:
+                problem = {
+                    "authority": f"{self.run_path} is not a PEM certificate.",
+                    "mismatch": f"{self.key_path} is not the key of {CERTIFICATE_FILE} beside it. "
+                    "Use the certificate that was signed for this key's request.",
+                    "damaged": f"{self.certificate_path} or {KEY_FILE} beside it is damaged, "
+                    "encrypted or not PEM.",
+                }[error.strerror or ""]
+                raise CredentialsError(problem) from None
 
-    def _trusting(self, protocol: int) -> ssl.SSLContext:
-        context = ssl.SSLContext(protocol)
-        try:  # Only a byte order mark or a comment can be other than ASCII.
-            context.load_verify_locations(cadata=self.run_pem.decode("ascii", "ignore"))
-        except (ssl.SSLError, ValueError):
-            raise CredentialsError(f"{self.run_path} is not a PEM certificate.") from None
-        return context
+        with _reading(self.folder):
+            return shortage.patiently(parse)
 
-    def _context(self, protocol: int) -> ssl.SSLContext:
-        shortage.require_addresses(_CONTEXT_BYTES)
-        context = self._trusting(protocol)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        context.check_hostname = False  # Workers move between hosts. The certificate names them.
-        context.verify_mode = ssl.CERT_REQUIRED
-        try:
-            context.load_cert_chain(self.certificate_path, self.key_path, password=lambda: b"")
-        except ssl.SSLError as error:
-            if error.reason in ("KEY_VALUES_MISMATCH", "NO_CERTIFICATE_ASSIGNED"):
-                raise CredentialsError(
-                    f"{self.key_path} is not the key of {CERTIFICATE_FILE} beside it. "
-                    "Use the certificate that was signed for this key's request."
-                ) from None
-            raise CredentialsError(
-                f"{self.certificate_path} or {KEY_FILE} beside it is damaged, encrypted or not PEM."
-            ) from None
-        return context
-
-    def _greet_self(self) -> ssl.SSLObject:
+    def _greet_self(self, trust: _native.Trust) -> _native.Session:
         """A handshake in memory, which judges our certificate exactly as a peer will."""
-        up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-        client = self.client_context.wrap_bio(down, up)
-        server = self.server_context.wrap_bio(up, down, server_side=True)
+        client, server = _native.Session(trust, False), _native.Session(trust, True)
         try:
-            for end in (client, server):
-                with contextlib.suppress(ssl.SSLWantReadError):
-                    end.do_handshake()
-            client.do_handshake()
-        except ssl.SSLCertVerificationError as error:
+            for listener, speaker in (client, server), (server, client), (client, server):
+                listener.open(speaker.output())
+        except _native.TlsError as error:
             problem = {
+                0: f"cannot be used in a handshake ({error.strerror})",
                 EXPIRED: "has expired. Have a new one signed",
                 NOT_YET_VALID: "is not valid yet. Check this machine's clock",
             }.get(
-                error.verify_code,
-                f"does not belong to the run in {RUN_FILE} beside it ({error.verify_message}). "
+                error.errno or 0,
+                f"does not belong to the run in {RUN_FILE} beside it ({error.strerror}). "
                 "Use a certificate from this run's authority",
             )
             raise CredentialsError(f"{self.certificate_path} {problem}.") from None
@@ -232,15 +211,9 @@ def _reading(folder: Path | str) -> Iterator[None]:
         raise CredentialsError(f"Cannot read the credentials in {folder}: {error}.") from None
 
 
-def _identity(certificate: dict[str, Any]) -> Identity:
+def _identity(subject: str, expires_at_s: float) -> Identity:
     """A lab's authority is constrained to subjects that begin with its own name."""
-    match certificate.get("subject"):
-        case [[("commonName", str(worker))]] if WORKER_NAME.fullmatch(worker):
-            name, lab = worker, ""
-        case [[("organizationName", str(lab))], [("commonName", str(worker))]] if (
-            LAB_NAME.fullmatch(lab) and WORKER_NAME.fullmatch(worker)
-        ):
-            name = f"{lab}/{worker}"
-        case _:
-            raise CredentialsError("The certificate does not name a worker.")
-    return Identity(name, lab, int(certificate["serialNumber"], 16), certificate["notAfter"])
+    if not (parts := _SUBJECT.fullmatch(subject)):
+        raise CredentialsError("The certificate does not name a worker.")
+    lab, worker = parts.groups("")
+    return Identity(f"{lab}/{worker}" if lab else worker, lab, expires_at_s)

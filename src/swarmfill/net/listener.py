@@ -22,6 +22,7 @@ from swarmfill.net.link import (
     Link,
     Service,
     report_failure,
+    secure,
     take_revocations,
 )
 
@@ -32,8 +33,8 @@ MAX_STRANGERS = 512
 _STRANGERS_SHARE = 4
 """Under a low limit on descriptors, they get one in this many."""
 _TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 32
-"""The most in one turn of the loop, which a step's messages wait for. A handshake takes
-milliseconds, and handing a stream to its thread takes a tenth of one."""
+"""The most in one turn of the loop, which a step's messages wait for. A handshake takes a
+millisecond or several, and handing a stream to its thread takes a tenth of one."""
 _REFUSAL_S = 2.0
 _REFRESH_S = 0.5
 _PASSING = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, socket.EAI_AGAIN)
@@ -233,12 +234,9 @@ class Listener:
                 if raw_handler := self._raw_handlers.get(service):
                     raw_handler(sock)
                     return
-                link = Link(self._credentials, service)  # uvloop returns its TLS layer, not this.
                 self._greeted[sock] = service
                 try:
-                    await asyncio.get_running_loop().connect_accepted_socket(
-                        lambda: link, sock, ssl=self._credentials.server_context
-                    )
+                    link = await secure(sock, self._credentials, service, accepts=True)
                 finally:
                     del self._greeted[sock]
             await _authenticate(link)

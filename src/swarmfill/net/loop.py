@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import logging
 import socket
 from collections.abc import Callable
 from typing import Any
@@ -13,22 +12,8 @@ import uvloop
 
 from swarmfill import shortage
 
-log = logging.getLogger(__name__)
-
 _THREADS = 8
 """For files, names and imports. A pool never shrinks, and by default grows to 32 in a burst."""
-
-
-def _is_abandoned(context: dict[str, Any]) -> bool:
-    """Whether an error is only that of a handshake that was given up.
-
-    uvloop still writes the last bytes of one that ends just then, to the transport that it has
-    closed. If the handshake fails instead, nobody is left to collect its error.
-    """
-    error = context.get("exception")
-    if context.get("message") == "Fatal error on SSL protocol":
-        return str(error).endswith("the handler is closed")
-    return isinstance(error, ConnectionError) and "future" in context
 
 
 class Loop(uvloop.Loop):
@@ -53,12 +38,6 @@ class Loop(uvloop.Loop):
             return socket.getaddrinfo(host, port, flags=flags | socket.AI_NUMERICHOST, **hints)
         except socket.gaierror:
             return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
-
-    def call_exception_handler(self, context: dict[str, Any]) -> None:
-        if _is_abandoned(context):
-            log.debug("A handshake that was given up has failed too: %r", context["exception"])
-        else:
-            super().call_exception_handler(context)
 
     def close(self) -> None:
         self._pool.shutdown(wait=False)
