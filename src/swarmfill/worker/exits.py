@@ -11,10 +11,13 @@ from collections.abc import Callable, Iterator
 from multiprocessing.process import BaseProcess
 from types import FrameType
 
+from swarmfill.state import collector
+
 
 def _frames() -> Iterator[FrameType]:
     """The main thread's, from the innermost."""
-    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    with collector.paused():  # Python 3.11 deadlocks if this call collects a `threading.local`.
+        frame = sys._current_frames().get(threading.main_thread().ident or 0)
     while frame:
         yield frame
         frame = frame.f_back
