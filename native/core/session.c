@@ -264,7 +264,10 @@ static PyObject *session_peer(Session *self, PyObject *unused) {
     BIO_free(text);
     ERR_clear_error();
     gate_leave();
-    return is_read ? Py_BuildValue("s#d", subject, (Py_ssize_t)GREATER(size, 0), (double)end_s) : PyErr_NoMemory();
+    if (!is_read) return PyErr_NoMemory();
+    const ASN1_INTEGER *serial = X509_get0_serialNumber(sk_X509_value(chain, 0));
+    return Py_BuildValue("s#y#d", subject, (Py_ssize_t)GREATER(size, 0), ASN1_STRING_get0_data(serial),
+                         (Py_ssize_t)ASN1_STRING_length(serial), (double)end_s);
 }
 
 static PyObject *session_is_established(Session *self, void *unused) {

@@ -313,8 +313,8 @@ class Session:
 
     def seal(self, plain: ReadableBuffer, /) -> bytes: ...
     def goodbye(self) -> bytes: ...
-    def peer(self) -> tuple[str, float]:
-        """Its subject, and the first expiry in its verified chain.
+    def peer(self) -> tuple[str, bytes, float]:
+        """Its subject, its serial number, and the first expiry in its verified chain.
 
         The subject is escaped as in RFC 2253, but in the certificate's own order.
         """

@@ -40,6 +40,7 @@ class Identity:
     """`lab/worker`, or just `worker` if the run's authority signed it."""
     lab: str
     """Empty if the run's authority signed it."""
+    serial: bytes
     expires_at_s: float
 
     @property
@@ -211,9 +212,9 @@ def _reading(folder: Path | str) -> Iterator[None]:
         raise CredentialsError(f"Cannot read the credentials in {folder}: {error}.") from None
 
 
-def _identity(subject: str, expires_at_s: float) -> Identity:
+def _identity(subject: str, serial: bytes, expires_at_s: float) -> Identity:
     """A lab's authority is constrained to subjects that begin with its own name."""
     if not (parts := _SUBJECT.fullmatch(subject)):
         raise CredentialsError("The certificate does not name a worker.")
     lab, worker = parts.groups("")
-    return Identity(f"{lab}/{worker}" if lab else worker, lab, expires_at_s)
+    return Identity(f"{lab}/{worker}" if lab else worker, lab, serial, expires_at_s)

@@ -17,7 +17,7 @@ class SecureChannel(Channel):
         self._is_established = False
 
     async def shake_hands(self) -> None:
-        """Raises `TlsError` or `ConnectionError`. The connection ends then, or if it is cancelled."""
+        """Raises `TlsError` or `ConnectionError`. That, or cancelling, ends the connection."""
         try:
             while not self._is_established:
                 if self._failure:
