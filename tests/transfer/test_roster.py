@@ -79,8 +79,8 @@ def roots(word):
 
 
 class Ballot(vote.Vote):
-    def __init__(self, roster):
-        super().__init__(roster, Shape(b"layout", (0, 100)), 5, True, 0)
+    def __init__(self, roster, everybody=True):
+        super().__init__(roster, Shape(b"layout", (0, 100)), 5, everybody, 0)
         self.poll(0)
 
     def cast(self, address, word, step=5, sealed=b""):
@@ -239,6 +239,25 @@ def test_two_of_three_are_a_majority_once_the_third_is_overdue():
     assert not ballot.root
     ballot.poll(check.VOTE_WAIT_S + 0.01)
     assert ballot.root == whole_root(roots("x"))
+
+
+def test_three_are_asked_to_hash_and_one_more_only_once_the_vote_is_overdue():
+    roster = group("abcdef")
+    ballot = Ballot(roster, everybody=False)
+
+    def asked(now):
+        ballot.poll(now)
+        sent = {name: each.line.sent for name, each in roster.members.items()}
+        return [name for name in sent if any(isinstance(m, wire.Watch) for m in sent[name])]
+
+    first, *others = asked(0)
+    ballot.cast(first, "x")
+    assert len(asked(check.VOTE_WAIT_S)) == 3
+    (fourth,) = {*asked(check.VOTE_WAIT_S + 0.01)} - {first, *others}
+    assert len(asked(check.LAST_VOTE_S)) == 4 and not ballot.root
+    for name in (*others, fourth):
+        ballot.cast(name, "x")
+    assert {*ballot.witnesses} == {first, *others, fourth}
 
 
 def test_newcomers_serve_but_have_no_vote():
