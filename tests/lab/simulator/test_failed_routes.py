@@ -141,6 +141,18 @@ def test_voters_that_have_no_link_at_all_pass_the_lead_to_their_bridge_for_good(
     assert_needs_its_rule(story, proposer, "parted_members", lambda _: set())
 
 
+def test_stable_voters_that_have_no_link_do_not_take_the_lead_back_from_two_others():
+    """All five vote, so the stable three need no new seats to be the only voters again."""
+    world = seated([replace(each, stable=each.region != "d") for each in hosts("abcdd")])
+    index = view(world).index
+    keep_only(world, "ad bd cd")
+    assert longest_gap_s(world, 20) < 3 and world.whole()
+    assert len(leaders_since(world, index)) == 2 and view(world).proposer in names_in(world, "d")
+    world.settle()
+    world.timeline.run(3)
+    assert {*view(world).voters} == names_in(world, "abc")
+
+
 def test_bridged_voters_replace_a_leader_that_has_died_with_the_routes():
     world = voters_around_a_member_with_no_vote()
     world.kill(view(world).proposer, silent=True)

@@ -88,6 +88,20 @@ def test_a_worker_that_restarts_under_the_seniors_name_has_no_seniority():
     assert world.checker.truth.excuses[-1].doubt is Doubt.PROGRAM
 
 
+def test_a_state_that_a_run_is_recovered_from_is_right_although_its_pull_goes_on():
+    world = group("aaa", log_steps=1)
+    spare = world.join(Host("spare"), standby=True)
+    take_steps(world, 3)
+    world.pause("spare", 8.0)
+    run_briskly_until(world, lambda: spare.rolling)
+    for name in ("w0", "w1", "w2"):
+        world.kill(name, silent=True)
+    flip(world, "spare")
+    world.settle()
+    take_steps(world, 2)
+    assert world.checker.recoveries == 1 and world.whole()
+
+
 def outlives_the_only_trainer():
     world = group("a")
     holder = world.join(Host("holder", stable=True), standby=True)

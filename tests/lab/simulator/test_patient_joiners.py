@@ -87,3 +87,30 @@ def test_a_worker_keeps_its_old_copy_on_offer_if_the_only_other_cannot_be_replay
     for _ in range(200):
         world.timeline.run(0.25)
         assert world.workers["w3"].sidecar.donor.held
+
+
+def two_members_that_have_missed_updates():
+    quick = [Host(f"w{number}", compute_s=0.05) for number in range(5)]
+    take_steps(world := group(quick, step_s=0.0, log_steps=1), 5)
+    for name in ("w3", "w4"):
+        world.pause(name, 1.3)
+    world.timeline.run(1.25)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name)
+    world.timeline.run(70)
+    assert all(each.node.member and each.node.view.step > each.step for each in world.live())
+    return world
+
+
+def test_members_that_have_both_missed_updates_do_not_pull_each_others_step():
+    world = two_members_that_have_missed_updates()
+    assert [each.life.pulls for each in world.live()] == [1, 1]
+    assert all(each.sidecar.donor.held for each in world.live())
+
+
+def test_a_stranded_member_follows_a_recovery_although_its_log_is_ahead():
+    world = two_members_that_have_missed_updates()
+    survivors = world.live()
+    assert world.recover(survivors) is None
+    world.run_until(world.whole, "one of them stays in the old run")
+    assert world.live() == survivors

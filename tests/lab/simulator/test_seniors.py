@@ -10,6 +10,7 @@ from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.leader import selecting
 from swarmfill.group.leader.root_collector import RootCollector
 from swarmfill.group.log.records import View
+from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.roots import rule
@@ -106,6 +107,33 @@ def test_seniors_that_hang_until_they_are_dropped_stop_the_run(patience_s, hang_
     world = parted()
     world.workers["w1"].tell(events.Patience(patience_s))
     ends_safely(world, lambda: [world.pause(name, hang_s, trainer_only=True) for name in SENIORS])
+
+
+def walled_apart():
+    """The two sides are behind different NATs, and meet only through `door`."""
+    seniors = (Host(name, "x", nat="x") for name in SENIORS)
+    juniors = (Host(name, "y", nat="y", differs_at=40) for name in JUNIORS)
+    world = group([Host("door")])
+    for host in (*seniors, *juniors):
+        world.join(host)
+        world.run_until(world.whole, "it has not joined")
+    return world
+
+
+def test_seniors_that_the_last_open_member_leaves_behind_a_nat_are_as_silent_as_dead_ones():
+    world = walled_apart()
+    run_briskly_until(world, lambda: view(world).step == 39)
+    world.leave("door")
+    world.run_until(lambda: view(world).step > 40, "the juniors have stopped")
+    assert contributors(world, 41) == {*JUNIORS}
+    assert world.checker.truth.excuses[0].doubt is Doubt.SILENT
+
+
+def test_a_nat_excuses_nothing_while_an_open_worker_lives():
+    world = walled_apart()
+    assert world.checker.truth._linked_with(["j0"]) == {"door", *SENIORS, *JUNIORS}
+    world.kill("door")
+    assert world.checker.truth._linked_with(["j0"]) == {*JUNIORS}
 
 
 def test_a_senior_that_returns_alone_is_named_in_every_log(caplog):

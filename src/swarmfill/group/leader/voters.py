@@ -25,6 +25,7 @@ def choose(
     hung: Collection[str] = (),
     labs: Mapping[str, str] = {},
     disputed: Collection[str] = (),
+    parted: Collection[str] = (),
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
@@ -32,7 +33,8 @@ def choose(
     oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
     The `overdue` yield a seat to another candidate, but never make the seats fewer.
     Undialable members that have dialled each other have the same entry in `labs`. The `disputed`
-    may be undialable too. They keep their seats, but nobody loses one to them.
+    may be undialable too. They keep their seats, but nobody loses one to them. Nor does anybody
+    to the `parted`, who lack a route to some of the others.
     """
     pool = eligible(members, seasoned, current, suspects)
 
@@ -43,7 +45,7 @@ def choose(
     is_spread = len({machine(name) for name in pool if name not in unsure}) >= _LEAST_MACHINES
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
     has_others = not all(members[name].stable for name in current)
-    hidden = (*undialable, *disputed) if has_others else undialable
+    hidden = (*undialable, *disputed, *parted) if has_others else undialable
     stable = _stable(members, [n for n in pool if n not in untried], current, suspects, hidden)
     if is_spread and len({*map(machine, stable)}) < _LEAST_MACHINES:
         stable = []

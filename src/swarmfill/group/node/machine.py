@@ -507,7 +507,8 @@ class Node:
         if view and not (alone or backed) and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
             self.succession.note_rival(address, moved, view.step)
             return False
-        if view and view.step > moved.step:
+        stranded_at = self.context.stranded_at  # Its log's later steps are then of no use to it.
+        if view and (view.step if stranded_at is None else stranded_at) > moved.step:
             stalls.ahead_of_successor = True
             return False
         self._fall_behind(Failure("an operator has restarted the run"), (address,), moved)
@@ -656,10 +657,11 @@ class Node:
         if delivery is None:
             return
         if reason := delivery.poll():
+            failure = Failure(reason, is_too_old=True)
             if context.member:
-                self._repair(Failure(reason))
+                self._repair(failure)
             else:
-                self._fall_behind(Failure(reason, is_too_old=True), self._donors())
+                self._fall_behind(failure, self._donors())
             return
         if delivery.tests_links and self._follower.has_kept_pace:
             delivery.tests_links = False
@@ -706,18 +708,19 @@ class Node:
 
     def _repair(self, failure: Failure) -> None:
         """A member keeps its place while its trainer pulls."""
-        context = self.context
+        context, least_step = self.context, self._least_step(failure)
         self._delivery, self._trainer.repairing, context.root_report = None, True, None
         self._trainer.contribution, self._requester.admitting = None, False
-        context.outputs.append(
-            events.Behind(failure.reason, context.run, self._donors(), failure.hopeless, True)
-        )
+        known = failure.hopeless, True, None, least_step
+        context.outputs.append(events.Behind(failure.reason, context.run, self._donors(), *known))
+
+    def _least_step(self, failure: Failure) -> int:
+        return self._delivery.step + 1 if self._delivery and failure.is_too_old else 0
 
     def _fall_behind(
         self, failure: Failure, sources: tuple[str, ...], moved: Moved | None = None
     ) -> None:
-        context = self.context
-        least_step = self._delivery.step + 1 if self._delivery and failure.is_too_old else 0
+        context, least_step = self.context, self._least_step(failure)
         self._reset(())
         step = moved.first_step if moved and not self.succession.outvoted else None
         context.run = moved.run if moved else context.run

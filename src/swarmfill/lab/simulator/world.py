@@ -228,9 +228,11 @@ class World:
     def _salvage(self) -> bool:
         """No member holds the state. True if nobody does, so that only a checkpoint can help."""
         owed = [each for each in self.live() if each.owed and not each.damaged]
-        causes = (each.sidecar.status.stall_cause for each in owed)
+        # A joiner keeps nothing of a copy that it has begun to overwrite, so nobody waits for it.
+        awaited = [each for each in owed if each.sidecar.donor.held or not each.life.is_joining]
+        causes = (each.sidecar.status.stall_cause for each in awaited)
         stopped = all(cause in recovery.STOPPED_FOR_GOOD for cause in causes)
-        if owed and stopped and all(each.sidecar.donor.held for each in owed):
+        if awaited and stopped and all(each.sidecar.donor.held for each in awaited):
             for worker in self.live():
                 if worker.sidecar.node.member and worker not in owed:
                     self.kill(worker.name)
