@@ -245,7 +245,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Closed |
 | 2 | [Partly loaded memory passed for whole if the program cut it into other arrays](recut-memory-hides-a-partial-load.md) | Fixed |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
-| 2 | [Seven of 20,000 simulated runs break a promise, one of them by a wrong state's gradient](more-fresh-seeds-fail.md) | Open |
+| 2 | [Seven of 20,000 simulated runs broke a promise](more-fresh-seeds-fail.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
 | 2 | [The only juror's flip inside `apply` beats newcomers and a lone standby](only-jurors-flip-wins.md) | Closed |
 | 2 | [The senior juror copied another program's state, and made it the run's](senior-lends-its-seat-to-a-copy.md) | Fixed |
