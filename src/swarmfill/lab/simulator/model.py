@@ -70,6 +70,8 @@ class Job:
     discovery: bool = True
     log_steps: int = 400
     """How many updates fit the retained log."""
+    source_bytes: int = 1
+    """The model's states stand for large ones, which are worth any number of donors and peers."""
     part_bytes: tuple[int, ...] = ()
     """What each part weighs on the links. With none, the state is pulled whole.
 

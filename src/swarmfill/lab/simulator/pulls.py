@@ -214,6 +214,7 @@ class Pulls:
             discovery,
             address=worker.name,
             wall=self._wall,
+            source_bytes=self._world.job.source_bytes,
         )
         return self._terms
 

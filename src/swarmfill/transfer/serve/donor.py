@@ -166,7 +166,7 @@ class Donor:
 
     async def _serve(self, link: Link) -> None:
         if len(self._connections) >= MAX_CONNECTIONS:
-            return
+            return await self._pass_on(link)
         # Read this now: a timeout in the handshake shrinks this link's window, but no stream's.
         self._connections.add(connection := _Connection(link, link.is_paced))
         self._settling.request()  # For the tick, which ends silent connections.
@@ -183,6 +183,12 @@ class Donor:
                 connection.outlet.stop()
                 self._closing.append(connection.outlet)
             self._settling.request()
+
+    async def _pass_on(self, link: Link) -> None:
+        async with asyncio.timeout(wire.PING_S):
+            request, _ = await link.receive(wire.REQUESTS)
+        if isinstance(request, wire.Open):
+            link.send(self._membership.pass_on(request.session))
 
     def _on_request(self, connection: _Connection, request: wire.Request) -> None:
         link, now = connection.link, time.monotonic()

@@ -26,6 +26,8 @@ from swarmfill.transfer.versions import UNVERSIONED
 
 SHARED_S = 20.0
 """Until this age a copy of the whole state is offered to other joiners. Then it drains."""
+SEATS = 64
+"""The newcomers that it serves at once, which is as many as one swarm holds."""
 _SHRINK_S = 0.5
 _NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.005, 0.5
 """How often it looks for news, such as of its pool's room. A step or a claim is told at once."""
@@ -95,6 +97,9 @@ class ShardServer:
     # The joiners.
 
     def open(self, session: Session, now: float) -> None:
+        if self._must_wait(session):
+            session.send(self._membership.pass_on(session.number))
+            return
         self.sessions.append(session)
         if session.request.address and not (session.is_local or session.request.waits):
             session.beside = tuple(self._membership.beside(session.request.address)[:_BESIDE])
@@ -102,6 +107,12 @@ class ShardServer:
             self._joiners.append(address)
         self._told_at = 0.0  # The others must hear of a crowd before they open their far streams.
         self._introduce([session], now)
+
+    def _must_wait(self, session: Session) -> bool:
+        """Only newcomers do. A repair or a checkpoint never waits behind a crowd."""
+        if not _is_newcomer(session) or self._objection(session):
+            return False
+        return sum(map(_is_newcomer, self.sessions)) >= SEATS
 
     def measured(self, free_bytes: int) -> None:
         """A slow checkpoint may take half of the memory that was free when it came.
@@ -371,6 +382,11 @@ class ShardServer:
             bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
             wire.GROUP_PROTOCOL,
         )
+
+
+def _is_newcomer(session: Session) -> bool:
+    request = session.request
+    return bool(request.address) and request.run is None and not request.waits
 
 
 def _with_snapshot(
