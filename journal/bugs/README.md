@@ -1165,6 +1165,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [An `apply` that began to replace its arrays after some steps doubled the memory](late-replacement-doubles-memory.md) | Fixed |
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
+| 4 | [Joiners were refused because others came too](crowd-is-refused.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [One member's slow uplink set the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Fixed |
 | 4 | [One replaced array slowed every later step of a tree with many arrays](one-replacement-slows-every-step.md) | Fixed |
