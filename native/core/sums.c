@@ -5,13 +5,15 @@
 #include <endian.h>
 #include <math.h>
 
-enum { RUN_VALUES = 4096, LOCKS = 61, EXPONENT = 0x7f800000 };
+enum { RUN_VALUES = 4096, LOCKS = 61 };
 
 #if defined(__x86_64__) && defined(__GLIBC__)
 #define WIDE __attribute__((target_clones("avx2", "default")))
 #else
 #define WIDE
 #endif
+
+static const Arithmetic *const builds[VARIANTS] = EACH_VARIANT(sync);
 
 typedef struct { Py_buffer view; float weight; } Term;
 typedef union { uint32_t bits; float value; } Word;
@@ -30,14 +32,6 @@ WIDE static void add_floats(uint8_t *out, size_t size, const Term *terms, size_t
         }
         copy_past_cache(out + start, (uint8_t *)total, values * sizeof(float));
     }
-}
-
-/* One step of SplitMix64. */
-static inline uint64_t mixed(uint64_t word) {
-    word += 0x9e3779b97f4a7c15;
-    word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
-    word = (word ^ word >> 27) * 0x94d049bb133111eb;
-    return word ^ word >> 31;
 }
 
 /* Stands for these bytes, at this place in an update and with this weight. It is the sum of its blocks' marks. */
@@ -155,77 +149,32 @@ PyObject *copy_floats(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(peak);
 }
 
-/* A row is a bfloat16 scale and then the codes. Byte j holds value j, and in its higher bits the
-   values that lie whole multiples of the codes' length further on.
-
-   The codes and the scale are each rounded up or down so that their mean is right. The nearest level
-   is the one that a large term is on already, so rounding to that would erase every small term. See
-   journal/bugs/sum-rounds-the-lighter-worker-away.md. */
-static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t start, const Term *terms, size_t count, int top, uint64_t seed) {
-    const int bits = bits_for(top), mask = (1 << bits) - 1, bytes = ROW_VALUES * bits / 8;
-    float total[ROW_VALUES] = {0};
-    for (const Term *term = terms; term < terms + count; term++) {
-        const uint8_t *row = (uint8_t *)term->view.buf + start;
-        float scale = term->weight * (Word){(uint32_t)row[0] << 16 | (uint32_t)row[1] << 24}.value;
-        for (int lane = 0; lane < 8 / bits; lane++)
-            for (int at = 0; at < bytes; at++)
-                total[lane * bytes + at] += scale * ((row[SCALE_BYTES + at] >> lane * bits & mask) - top / 2.0f);
-    }
-    int32_t largest = 0;
-    for (int at = 0; at < ROW_VALUES; at++) largest = GREATER(largest, magnitude(total[at]));
-    /* The values' digits make each row and each sum of sums draw anew, wherever the row lies. */
-    uint32_t hash = 0;
-    for (uint32_t at = 0; at < ROW_VALUES; at++) hash += ((Word){.value = total[at]}.bits & ~EXPONENT) * TIE_FACTOR(at);
-    const uint64_t draw = mixed(seed + hash);
-    const Word exact = {.value = (Word){largest}.value * (2.0f / top)};
-    /* A lone term keeps its codes and erases nothing, so a lone worker's run can be repeated exactly. */
-    const Word scale = {exact.bits + (count > 1 ? draw >> 48 : 0x7fff + (exact.bits >> 16 & 1))};
-    uint8_t codes[ROW_VALUES];
-    for (int at = 0; at < ROW_VALUES; at++) {
-        int32_t dither = ((uint32_t)draw + at * PLACE_STRIDE) & 0xffff;
-        float level = total[at] / exact.value + top / 2.0f + (dither + 0.5f) / 0x10000;
-        level = level > 0 ? level : 0; /* Also for the NaN that a row of zeros gives. */
-        codes[at] = (int)(level < top ? level : top);
-    }
-    out[start] = scale.bits >> 16, out[start + 1] = scale.bits >> 24;
-    for (int at = 0; at < bytes; at++) {
-        uint8_t packed = 0;
-        for (int lane = 0; lane < 8 / bits; lane++) packed |= codes[lane * bytes + at] << lane * bits;
-        out[start + SCALE_BYTES + at] = packed;
-    }
-}
-
 static size_t unit_bytes(int top) { return top ? row_bytes(top) : sizeof(float); }
-
-WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int top, uint64_t seed) {
-    for (size_t start = 0; start < size; start += unit_bytes(top)) {
-        if (top == 14) add_row(out, start, terms, count, 14, seed);
-        else if (top == 15) add_row(out, start, terms, count, 15, seed);
-        else add_row(out, start, terms, count, 3, seed);
-    }
-}
 
 PyObject *add_up(PyObject *module, PyObject *args) {
     Py_buffer out;
     PyObject *list;
     int top;
     unsigned long long step;
-    if (!PyArg_ParseTuple(args, "w*O!iK", &out, &PyList_Type, &list, &top, &step)) return NULL;
+    Variant variant = fastest_variant();
+    if (!PyArg_ParseTuple(args, "w*O!iK|O&", &out, &PyList_Type, &list, &top, &step, variant_converter, &variant)) return NULL;
     size_t wanted = PyList_GET_SIZE(list), count = 0;
     Term *terms = zeroed(wanted + 1, sizeof *terms);
-    if (!terms) PyErr_NoMemory();
+    Addend *addends = zeroed(wanted + 1, sizeof *addends);
+    if (!terms || !addends) PyErr_NoMemory();
     else if (!wanted || (top && !is_top(top)) || out.len % unit_bytes(top))
         PyErr_SetString(PyExc_ValueError, "a sum has terms, of whole float32 values or whole rows");
     while (!PyErr_Occurred() && count < wanted && PyArg_Parse(PyList_GET_ITEM(list, count), "(y*f)", &terms[count].view, &terms[count].weight))
         if (terms[count++].view.len != out.len) PyErr_SetString(PyExc_ValueError, "each term is as long as the sum");
     if (!PyErr_Occurred()) {
+        for (size_t at = 0; at < count; at++) addends[at] = (Addend){terms[at].view.buf, terms[at].weight};
         Py_BEGIN_ALLOW_THREADS
         if (!top) add_floats(out.buf, out.len, terms, count);
-        else add_rows(out.buf, out.len, terms, count, top, mixed(step));
+        else builds[variant]->add_up((Addition){out.buf, addends, count, top, mixed(step)}, out.len / row_bytes(top));
         Py_END_ALLOW_THREADS
     }
     while (count) PyBuffer_Release(&terms[--count].view);
-    free(terms);
+    free(terms), free(addends);
     PyBuffer_Release(&out);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }

@@ -49,12 +49,31 @@ typedef struct { uint32_t total[ROW_VALUES], own[ROW_VALUES]; } Masks;
 
 enum { PLACE_STRIDE = 27145, TURN_STRIDE = 40503 };
 
+/* Rows that are added up, each times its weight. */
+typedef struct { const uint8_t *rows; float weight; } Addend;
+typedef struct {
+    uint8_t *total;
+    const Addend *addends;
+    size_t count;
+    int top;
+    uint64_t seed;
+} Addition;
+
+/* One step of SplitMix64. */
+static inline uint64_t mixed(uint64_t word) {
+    word += 0x9e3779b97f4a7c15;
+    word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
+    word = (word ^ word >> 27) * 0x94d049bb133111eb;
+    return word ^ word >> 31;
+}
+
 /* One build of the arithmetic. Each function takes a number of whole rows. */
 typedef struct {
     void (*offer)(Offer offer, size_t rows, Size *size);
     void (*step)(Step step, size_t rows);
     void (*masked_step)(Step step, const Masks *masks); /* Of one row. */
     void (*add)(uint8_t *live, const uint8_t *shift, size_t rows, uint32_t dither); /* float32 onto bfloat16. */
+    void (*add_up)(Addition addition, size_t rows);
 } Arithmetic;
 
 extern const Arithmetic sync_avx512, sync_avx2, sync_portable;

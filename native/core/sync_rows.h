@@ -211,4 +211,6 @@ static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows, uint32_
     }
 }
 
-#define ARITHMETIC(name) const Arithmetic sync_##name = {offer, step, masked_step, add}
+#include "sum_rows.h"
+
+#define ARITHMETIC(name) const Arithmetic sync_##name = {offer, step, masked_step, add, add_up}

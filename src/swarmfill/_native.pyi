@@ -26,7 +26,14 @@ def pack(variant: str, block: bytes, /) -> bytes | None:
 def unpack(variant: str, packed: bytes, size_bytes: int, /) -> bytes | None:
     """None if that is no packed block of this size."""
 
-def add_up(out: memoryview, terms: list[tuple[memoryview, float]], top: int, step: int, /) -> None:
+def add_up(
+    out: memoryview,
+    terms: list[tuple[memoryview, float]],
+    top: int,
+    step: int,
+    variant: str = ...,
+    /,
+) -> None:
     """The sum of the terms, each times its weight. `top` is from `events.TOP_CODES`.
 
     Rows are quantized again. That rounds at random, with no bias. The same terms and `step` give

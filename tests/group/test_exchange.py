@@ -1,10 +1,13 @@
 """Sums in stripes: their ways, their arithmetic, and real streams."""
 
 import asyncio
+import itertools
 import math
+import random
 import socket
 import types
 import weakref
+import zlib
 from collections import Counter
 
 import msgspec
@@ -27,6 +30,8 @@ from tests.group.rig import Group
 
 VALUES = 300_001
 LENGTH = 37_000_000
+SUMS_CRCS = {"quantized4z": 1826262785, "quantized4": 3270881409, "quantized2": 1354980296}
+"""As 87b1b0e9 gave them."""
 
 
 def layout(sizes, rates=None, silent=()):
@@ -94,6 +99,18 @@ def test_a_quantized_sum_is_within_one_level(reduction):
     )
     error = np.abs(quantized.decode(total, reduction).reshape(-1, 64) - exact).max(1)
     assert (error <= np.abs(exact).max(1) * (2 / TOPS[reduction] + 2**-7)).all()
+
+
+@pytest.mark.parametrize("variant", _native.variants())
+@pytest.mark.parametrize("reduction", TOPS)
+def test_a_quantized_sum_has_the_same_bits_on_every_processor(reduction, variant):
+    chance, totals = random.Random(0), []
+    for count, rows in itertools.product((1, 2, 17), (1, 3, 40)):
+        values = [[chance.uniform(-1, 1) * (n % 5) for n in range(64 * rows)] for _ in range(count)]
+        terms = [(encoded(np.float32(each), reduction), chance.uniform(0.1, 9)) for each in values]
+        totals.append(bytearray(len(terms[0][0])))
+        _native.add_up(totals[-1], terms, TOPS[reduction], count, variant)
+    assert zlib.crc32(b"".join(totals)) == SUMS_CRCS[reduction]
 
 
 @pytest.mark.parametrize("reduction", TOPS)
