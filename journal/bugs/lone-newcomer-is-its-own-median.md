@@ -1,10 +1,10 @@
-# A newcomer that is the only trainer is its own median after one sound offer
+# A newcomer that was the only trainer was its own median after one sound offer
 
 Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test on real processes, by a model.
 
-**How it shows.** All trainers died, and holders kept the run. Two replacements came, and one of them hung. After three sound offers, the other took one step at 50,000 times the rate.
+**How it showed.** All trainers died, and holders kept the run. Two replacements came, and one of them hung. After three sound offers, the other took one step at 50,000 times the rate.
 That went into the synced weights with no warning, although the run had a sampler. The screening alone did the same at 87b1b0e9.
 
 **Cause.** Two rules covered a lone trainer, each with its own record of the run's past, and it fell between them. [A replacement](lone-wild-replacement-is-its-own-median.md) was outvoted by those that had left, but only until one of its offers was in line.
@@ -14,7 +14,7 @@ That went into the synced weights with no warning, although the run had a sample
 In doubt, it is held, as before. Otherwise, with a sampler, it drops the offer and trains on those batches again, and the offer counts if it is as large then. It has [the allowance for a new optimizer](fresh-replacement-is-held-for-good.md) either way.
 
 Held batches used to wait for a trusted worker. If there is none, they now go to the one that must confirm its own, until its next sound offer.
-That flag took the place of the one for having had company, so the stored form is unchanged. An older checkpoint's value ends with the worker's standing, at its first note in the new run.
+That flag took the place of the one for having had company, so the stored form is unchanged. A founder clears it, since an older checkpoint has the other flag there.
 
 **What was tried.** The figures are from the tests below, in which a sound step moves a weight by 0.001 and a wild one by 50.
 

@@ -100,3 +100,9 @@ def test_nor_is_one_that_a_single_worker_founds_again():
     run = after([])
     run.memory = run.memory.among(()).refounded(None)
     run.go_on("d").go_on("d", 400.0)
+
+
+def test_having_had_company_in_an_older_checkpoint_lets_nobody_check_batches():
+    standing = ["d", 1, False, False, 0, 0.0, 0, 2, False, False, True, False]
+    memory = Memory.of(PARTS, {"medians": [[1.0, 24]] * PARTS, "standings": [standing]})
+    assert not memory.refounded(None).checkers("d", fresh=True).usual
