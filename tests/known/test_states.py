@@ -6,7 +6,6 @@ from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.staging import (
     at_rest,
-    flip,
     gaps_s,
     group,
     listen,
@@ -46,15 +45,3 @@ def test_a_flip_inside_apply_beside_a_hung_senior_stops_steps_for_under_three_se
     second.flip_in_apply()
     take_steps(world, 3)
     assert max(gaps_s(world, steps - 1)) < 3
-
-
-@known("journal/bugs/changed-worker-waits-for-a-donor-that-left.md")
-def test_a_changed_worker_stops_once_its_only_donor_has_left():
-    take_steps(world := group("aa", transfer_s=1.5), 4)
-    at_rest(world)
-    said, changed = listen(world), world.workers["w1"]
-    flip(world, "w1")
-    run_briskly_until(world, lambda: said("pulls"))
-    world.leave("w0")
-    world.timeline.run(120)
-    assert changed.lane.dead or changed.training

@@ -275,8 +275,10 @@ def test_a_worker_in_mid_repair_stops_with_the_others():
             0.1, resume, JoinRefused("no donor has room")
         )
         flip(world, "j2")
-        world.failed = lambda worker, error: worker.terminate()
+        errors = {}
+        world.failed = lambda worker, error: errors.update({worker: error}) or worker.terminate()
         world.run_until(lambda: not world.live(), "it waits for a donor for ever")
+        assert "another program" in str(errors[world.workers["j2"]])
 
     assert_needs_its_rule(story, LifeState, "require_run", lambda _: None)
 

@@ -15,7 +15,7 @@ from swarmfill.roots import Claim
 
 _PATIENCE_S = 2.4
 _PATIENCE_HASHES = 3
-_RETURN_S = 60.0
+RETURN_S = 60.0
 """How long a tie, which ends the run, waits for those that may come back and break it."""
 _FINDING_S = 1.0
 """How long they take to find the leader."""
@@ -106,7 +106,7 @@ class RootCollector:
             if peer.state.watching and not (peer.refused or context.is_member(peer))
         ]
         names = [name for name in dict.fromkeys((*evicted, *learners)) if name not in heard]
-        return names if self._waited_s() < _RETURN_S else []
+        return names if self._waited_s() < RETURN_S else []
 
     def may_yet_help(self) -> bool:
         """Somebody may bring an undisputed state, or a second vote for a disputed one."""
@@ -114,7 +114,7 @@ class RootCollector:
         is_sound = any(not each.disputes for each in heard.values())
         listed = (each for each in context.view.followers if each.name not in heard)
         is_coming = self.unheard() or self.expected() or not all(map(context.peers.gone, listed))
-        return bool(is_sound or is_coming) and self._waited_s() < _RETURN_S
+        return bool(is_sound or is_coming) and self._waited_s() < RETURN_S
 
     def _waited_s(self) -> float:
         """Starts the wait, if this round has not had one."""
@@ -130,7 +130,7 @@ class RootCollector:
         """
         context, awaited = self._context, {*self.unheard()} - self._late.keys()
         peers = (peer for peer in context.peers.table.values() if peer.name in awaited)
-        if self._waited_s() < _RETURN_S and any(p.state.step < context.view.step for p in peers):
+        if self._waited_s() < RETURN_S and any(p.state.step < context.view.step for p in peers):
             self._lacking_at = context.clock.now
         return context.clock.now - self._lacking_at
 

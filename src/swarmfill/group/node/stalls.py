@@ -9,6 +9,8 @@ from swarmfill.group import bits
 from swarmfill.group.context import Context
 from swarmfill.group.events import Cause, Stalled
 from swarmfill.group.failure_detector import Peer
+from swarmfill.group.leader.root_collector import RETURN_S
+from swarmfill.group.log.records import Member
 from swarmfill.group.paxos.acceptor import LogReplica
 
 _STALL_S = 1.5
@@ -50,6 +52,8 @@ class Stalls:
         """Serving a pull holds up a trainer at or below this worker, or anywhere in the group."""
         self._frozen_until = -math.inf
         self._undecided_since: float | None = None
+        self._searching_since: float | None = None
+        """Since when this worker has led a group in which no member holds the state."""
         self._step, self._started = (b"", -1), False
         self._stepped_at = self._seen_at = self._said_at = self._polled_at = context.clock.now
         self._is_timing, self._following_since = False, context.clock.now
@@ -80,9 +84,12 @@ class Stalls:
         self.inquorate_since = None if quorate else self.inquorate_since or now
         undecided = replica.office and replica.office.undecided
         self._undecided_since = self._undecided_since or now if undecided else None
+        is_searching = replica.office and context.view.stateless
+        self._searching_since = self._searching_since or now if is_searching else None
         stall = self._find(replica, informant)
         reworded = stall.cause == self.current.cause and stall.cause in ("waiting", "founding")
-        if stall != self.current and not (reworded and now - self._said_at < _OVERDUE_S / 2):
+        is_news = stall != self.current or stall.is_forlorn  # A repair drops the news at each try.
+        if is_news and not (reworded and now - self._said_at < _OVERDUE_S / 2):
             self.current, self._said_at = stall, now
             context.outputs.append(stall)
 
@@ -134,9 +141,9 @@ class Stalls:
         if waited_s > self._overdue_s(replica):
             if context.stranded_at is not None:
                 return stranded(context)
-            return self._stopped(
-                "waiting", f"step {view.step + 1} is overdue: {_delay(context, replica)}"
-            )
+            reason = f"step {view.step + 1} is overdue: {_delay(context, replica)}"
+            is_forlorn = _is_forlorn(context, now - (self._searching_since or now))
+            return self._stopped("waiting", reason, is_forlorn)
         return _RUNNING
 
     def _overdue_s(self, replica: LogReplica) -> float:
@@ -147,14 +154,28 @@ class Stalls:
         usual_s = gaps_s[len(gaps_s) // 2] if gaps_s else replica.round.pace_s
         return overdue_s(usual_s)
 
-    def _stopped(self, cause: Cause, reason: str) -> Stalled:
+    def _stopped(self, cause: Cause, reason: str, is_forlorn: bool = False) -> Stalled:
         if self.ahead_of_successor:
             reason = (
                 f"the run was recovered elsewhere from before step {self._context.view.step}, at "
                 "which this worker is. Save its copy with `swarmfill pull`, or restart it to join "
                 f"the recovered run. In its own, {reason}"
             )
-        return Stalled(reason[:1000], cause)
+        return Stalled(reason[:1000], cause, is_forlorn)
+
+
+def _is_forlorn(context: Context, searched_s: float) -> bool:
+    """A standby is awaited until it has ended, and a silent dropped worker as in a tie."""
+    peers, view = context.peers, context.view
+
+    def may_live(member: Member) -> bool:
+        return not peers.gone(member) or peers.reincarnated(member)
+
+    if searched_s < _OVERDUE_S or context.root_report or any(map(may_live, view.followers)):
+        return False
+    if any(peer.state.root_report and peers.hears(peer) for peer in peers.table.values()):
+        return False
+    return searched_s > RETURN_S or not any(map(may_live, view.outcasts))
 
 
 def _lost_majority(context: Context) -> str:

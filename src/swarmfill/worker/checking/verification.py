@@ -255,6 +255,14 @@ def left_in_dispute(step: int) -> NotReproducible:
     )
 
 
+def no_donor_left(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"This worker's state was found to be wrong at step {step}, and every worker that could "
+        "have repaired it has gone. Do not train on it. Restore a checkpoint, or another worker's "
+        "rescue file."
+    )
+
+
 def changed_beside_a_copy(step: int, check: SelfCheck) -> NotReproducible:
     return NotReproducible(
         f"This worker's state changed outside `apply` at step {step}{listed(check.suspects)}, and "

@@ -371,7 +371,7 @@ class Keeper:
         life, kept, self._cause = self._life, self._kept, cause
         if self.condition is Condition.APPLYING:
             self.condition = Condition.TORN
-        is_disputed, is_undone = cause is Cause.DISPUTE, False
+        is_disputed, is_undone = cause is Cause.DISPUTE and not life.is_forlorn, False
         if kept and (self.is_repairing or (is_disputed and kept.is_copied)):
             if not (is_undone := (yield from self.reverts())):
                 return False

@@ -10,6 +10,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.transfer.fetch.join import RunReplaced
 from swarmfill.worker import effects
+from swarmfill.worker.checking import verification
 from swarmfill.worker.life.following import Following
 from swarmfill.worker.life.phases import Phase
 from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
@@ -130,6 +131,8 @@ class Joining:
         while not any(isinstance(n, events.Standing) and not n.needed for n in life.news):
             if behind := next((n for n in life.news if isinstance(n, events.Behind)), None):
                 raise life.fall_behind(behind)
+            if life.is_forlorn:
+                raise verification.no_donor_left(life.step)
             life.news += yield effects.Receive(None)
             life.require_run()
         if recovered := life.heed_recovery():

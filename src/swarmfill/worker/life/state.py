@@ -163,6 +163,12 @@ class LifeState:
         return next(newest_first, self.standing)
 
     @property
+    def is_forlorn(self) -> bool:
+        """Whether the unread news says that no donor is left."""
+        stalls = (each for each in reversed(self.news) if isinstance(each, events.Stalled))
+        return next((each.is_forlorn for each in stalls), False)
+
+    @property
     def backlog(self) -> int:
         return sum(isinstance(news, events.Stepped) for news in self.news)
 
