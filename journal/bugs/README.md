@@ -261,7 +261,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`recover` and `pull` took a standby's suspect copy in silence, once the members had died](suspect-standby-passes-for-sound.md) | Fixed |
 | 2 | [`recover` took a newcomer whose `apply` had never been compared](recover-takes-an-untried-apply.md) | Fixed |
 | 3 | [A `Replica` with a flipped bit slows a pull, or ends a join, while it evaluates](busy-flipped-donor-gives-no-root.md) | Open |
-| 3 | [A changed worker whose only donor leaves waits for good](changed-worker-waits-for-a-donor-that-left.md) | Open |
+| 3 | [A changed worker whose only donor left waited for good](changed-worker-waits-for-a-donor-that-left.md) | Fixed |
 | 3 | [A flip inside `apply` stops steps while a long-serving member hangs](large-flip-waits-for-a-hung-senior.md) | Limit |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
 | 3 | [A flipped bit in an evicted member ended a healthy run with a tie](evicted-members-flip-ties-the-audit.md) | Fixed |
@@ -689,7 +689,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Fixed |
 | 2 | [A new rate restarted a schedule that counts its own steps](new-rate-restarts-the-schedule.md) | Fixed |
 | 2 | [A new schedule was played through the steps in which nobody had a batch](new-schedule-counts-empty-steps.md) | Fixed |
-| 2 | [A newcomer that is the only trainer is its own median after one sound offer](lone-newcomer-is-its-own-median.md) | Fixed |
+| 2 | [A newcomer that was the only trainer was its own median after one sound offer](lone-newcomer-is-its-own-median.md) | Fixed |
 | 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
 | 2 | [A patient `Lookahead` was taken for a reference, and a joiner's random start entered the model](patient-lookahead-taken-for-a-reference.md) | Fixed |
 | 2 | [A paused streaming trainer whose lease had ended founded again with steps that were dealt twice](paused-founder-counts-samples-twice.md) | Fixed |
