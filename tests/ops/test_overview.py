@@ -4,6 +4,7 @@ import contextlib
 import importlib.metadata
 import io
 import json
+import math
 import random
 import re
 import subprocess
@@ -21,6 +22,7 @@ from swarmfill.group.link_times import DOWN, UP, LinkTimes
 from swarmfill.group.log.records import Member, Record
 from swarmfill.group.members.change_log import Departures
 from swarmfill.ops import wire
+from swarmfill.ops.metrics import families
 from swarmfill.ops.overview import overview
 from swarmfill.ops.report import RELEASE, Join, Report
 from swarmfill.worker.training.meter import TrainingMeter
@@ -79,6 +81,28 @@ def test_a_thousand_workers_are_summed_by_lab():
     assert [each.tokens for each in seen.labs.values()] == [1e6] * 4 + [995_000]
     assert next(iter(seen.joins)) == "lab3/w998"
     assert re.search(r"no answer +lab4/w999.*lab0 +200 +200k +50% +1M", page(seen), re.S)
+
+
+def test_a_spike_is_traced_to_its_worker_and_lab_for_a_minute():
+    def report(name, losses):
+        meter = TrainingMeter()
+        for now, loss in enumerate(losses):
+            meter.enter(now)
+            meter.stepped(now, loss, loss / 2, 3e-4)
+            meter.used, meter.late_share = (4000, 8_000_000), 0.25
+            meter.leave(now, now, 10)
+        return msgspec.structs.replace(report_of(name), meters=meter.read(now))
+
+    losses = {"x/a": [2, 9] + [2] * 58, "x/b": [4], "y/c": [9] + [3] * 95, "z/d": [math.nan, 2]}
+    reports = {name: report(name, each) for name, each in losses.items()}
+    text = page(overview(status := status_of(reports["x/a"], list(losses)), reports))
+    assert re.search(r"^x .* 3 \(9\) +1.5 \(4.5\) +0.0003", text, re.M)
+    for name, shown in {"x/a": "2 (9)", "x/b": "4 (4)", "y/c": "3 (3)", "z/d": "2 (inf)"}.items():
+        assert re.search(rf"{name} .* {re.escape(shown)}", text)
+    assert "4k samples, 8M tokens" in text and "when 25% of the data is left" in text
+    samples = {x.name: x for family in families(status) for x in family.samples}
+    assert samples["swarmfill_peak_loss"][1:3] == ({"lab": "x"}, 9)
+    assert samples["swarmfill_late_data_ratio"].value == 0.25
 
 
 def test_other_labs_words_stay_text():

@@ -76,6 +76,12 @@ def _training(seen: Overview) -> Iterator[tuple[str, str, str]]:
         yield "trainers' step", str(seen.training_step), ""
         yield "loss", "" if seen.loss is None else f"{seen.loss:.4g}", ""
         yield "rate", f"{rate} {_unit(seen)}/s, with {share:.0%} of the time spent training", ""
+    meters = [each.meters for each in seen.workers.values() if each and each.meters]
+    if latest := max(meters, key=lambda each: each.step, default=None):
+        counts = (latest.samples_used, "samples"), (latest.tokens_used, _unit(seen))
+        yield "used", ", ".join(f"{_short(count)} {unit}" for count, unit in counts if count), ""
+        late = f"The schedule will end when {latest.late_share:.0%} of the data is left."
+        yield "warning", late if latest.late_share else "", "yellow"
 
 
 def _weakness(group: GroupStatus) -> str:
@@ -130,13 +136,23 @@ def _unit(seen: Overview) -> str:
 
 
 def _work_headings(seen: Overview) -> list[str]:
-    return [f"{_unit(seen)}/s", "training", _unit(seen)]
+    return [f"{_unit(seen)}/s", "training", _unit(seen), "loss (peak)", "norm (peak)", "lr"]
 
 
 def _work(work: Meters | Sum | None) -> list[str]:
     if not work or work.training_share is None:
-        return ["-"] * 3
-    return [_short(work.tokens_per_s), f"{work.training_share:.0%}", _short(work.tokens)]
+        return ["-"] * 6
+    own = work.learning
+    return [
+        *(_short(work.tokens_per_s), f"{work.training_share:.0%}", _short(work.tokens)),
+        _with_peak(own.loss, own.peak_loss),
+        _with_peak(own.gradient_norm, own.peak_gradient_norm),
+        "-" if own.rate is None else f"{own.rate:.3g}",
+    ]
+
+
+def _with_peak(value: float | None, peak: float | None) -> str:
+    return "-" if value is None or peak is None else f"{value:.3g} ({peak:.3g})"
 
 
 def _link(report: Report) -> str:

@@ -34,6 +34,8 @@ class Lease(NamedTuple):
     spans: tuple[Span, ...] = ()
     """The rest, in order."""
     source: Source = Source()
+    used: int = 0
+    """Under streaming, how many samples the group had reported at that moment."""
 
     @property
     def batches(self) -> list[Span]:
@@ -94,6 +96,10 @@ class Account(msgspec.Struct, array_like=True, gc=False):
 
     def ahead(self) -> list[Span]:
         return self.between(self.first, self.end)
+
+    def samples_ahead(self) -> int:
+        first = self.first
+        return sum(s.size * min(max(s.serial + s.count - first, 0), s.count) for s in self.spans)
 
     def unsent(self) -> int:
         """How far the reports are ahead of the part that is furthest behind."""

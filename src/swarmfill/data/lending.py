@@ -64,6 +64,16 @@ class Lender:
         account, state = Account.from_text(text), dict(self._sampler.state)
         return Lease(account.number, account.first, tuple(account.ahead()), Source(state))
 
+    def used(self) -> int:
+        """How many samples have been trained on or given up, in all epochs."""
+        state, written = dict(self._sampler.state), self._written
+        is_known = written and written[0] == state["leases"]
+        texts = state["leases"].values()
+        accounts = written[1].values() if written and is_known else map(Account.from_text, texts)
+        waiting = (*state["returned"], *state["quarantine"], *state["aside"])
+        ahead = sum(map(spans.samples_in, waiting)) + sum(map(Account.samples_ahead, accounts))
+        return max(int(state["next"]) - ahead, 0)
+
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
         return set(self.holders) - staying(update)

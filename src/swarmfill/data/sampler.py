@@ -183,6 +183,12 @@ class Sampler:
         return epoch if epochs is None else min(epoch, int(epochs))
 
     @property
+    def extent(self) -> tuple[int, int | None]:
+        """For adapters: the run's batch size, and the samples of all its epochs if they end."""
+        epochs = self.state["epochs"]
+        return self.state["batch_size"], epochs and epochs * self.length
+
+    @property
     def owed(self) -> int:
         """How many samples are withheld from the last worker, until another worker joins."""
         return int(self._shown().state["owed"])

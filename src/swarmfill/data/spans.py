@@ -180,3 +180,9 @@ def turn_of(text: str) -> int:
 
 def from_text(text: str) -> Span:
     return _decode(text[_KEY_DIGITS:])
+
+
+@functools.lru_cache(1 << 15)
+def samples_in(text: str) -> int:
+    span = from_text(text)
+    return span.size * span.count

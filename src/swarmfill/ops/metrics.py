@@ -26,6 +26,13 @@ log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 16
 _RETRY_S = 1.0
+_LEARNING = [
+    ("own_loss", "loss", "The loss of this worker's last batch."),
+    ("peak_loss", "peak_loss", "The highest of those in about a minute."),
+    ("gradient_norm", "gradient_norm", "That of this worker's last step, before clipping."),
+    ("peak_gradient_norm", "peak_gradient_norm", "The highest of those in about a minute."),
+    ("learning_rate", "rate", "The highest in this worker's last step."),
+]
 
 
 class _Handler(WSGIRequestHandler):
@@ -140,6 +147,9 @@ def families(status: Status) -> Iterator[Metric]:
         ("trainer_step", figure("step"), "The step that this worker's weights are of."),
         ("training_step", meter("step"), "The step as this worker's program counts it."),
         ("loss", meter("loss"), "The group's mean loss in the last update."),
+        ("samples_used", meter("samples_used"), "The samples that the group has been through."),
+        ("tokens_used", meter("tokens_used"), "The weights that the group has synced."),
+        ("late_data_ratio", meter("late_share"), "The data that will outlast the schedule."),
         ("tokens_per_second", meter("tokens_per_s"), "This worker's, over about a minute."),
         ("training_ratio", meter("training_share"), "The share of that time spent training."),
         ("held_back", report.held_back, "1 while this worker's offers are left out."),
@@ -195,6 +205,10 @@ def families(status: Status) -> Iterator[Metric]:
         meaning = "The sum of the weights of its gradients that counted."
         tokens = CounterMetricFamily("swarmfill_tokens", meaning, labels=["lab"])
         yield _filled(tokens, [(report.lab, report.meters.tokens)])
+        for name, field, meaning in _LEARNING:
+            if (value := getattr(report.meters.learning, field)) is not None:
+                own = GaugeMetricFamily(f"swarmfill_{name}", meaning, labels=["lab"])
+                yield _filled(own, [(report.lab, value)])
     went = CounterMetricFamily("swarmfill_departures", "Those that it saw.", labels=["reason"])
     yield _filled(went, group.departure_counts.items())
     if join := report.join:

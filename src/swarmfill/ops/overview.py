@@ -9,7 +9,7 @@ import msgspec
 
 from swarmfill.errors import CredentialsError
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops.report import Join, Report, lab_of
+from swarmfill.ops.report import Join, Learning, Report, lab_of
 from swarmfill.ops.wire import AskReports, AskStatus, Reports, Status, ask_all, ask_first
 
 _PATIENCE_S, _FURTHER_S, _REPORT_S = 3.0, 1.0, 2.0
@@ -25,6 +25,8 @@ class Sum(msgspec.Struct, frozen=True):
     training_share: float | None
     tokens: float
     steps: int
+    learning: Learning = Learning()
+    """The highest of their peaks and rates, and the means of the rest."""
 
 
 class Overview(Status, frozen=True, kw_only=True, tag="Status"):
@@ -136,7 +138,17 @@ def _sum(reports: Sequence[Report | None]) -> Sum:
         training_share=sum(shares) / len(shares) if shares else None,
         tokens=sum((each.tokens for each in meters), 0.0),
         steps=sum(each.steps for each in meters),
+        learning=_combined([each.learning for each in meters]),
     )
+
+
+def _combined(workers: Sequence[Learning]) -> Learning:
+    figures: dict[str, float] = {}
+    for name in Learning.__struct_fields__:
+        if known := [x for each in workers if (x := getattr(each, name)) is not None]:
+            is_mean = name in ("loss", "gradient_norm")
+            figures[name] = sum(known) / len(known) if is_mean else max(known)
+    return Learning(**figures)
 
 
 async def announce_checkpoint(run: bytes, donors: Sequence[str], credentials: Credentials) -> None:

@@ -10,6 +10,17 @@ RELEASE = "0.5.0"
 """That of pyproject.toml. Reading the package's metadata would hold up a sidecar's loop."""
 
 
+class Learning(msgspec.Struct, frozen=True):
+    """One worker's own last step, and the peaks of about a minute. NaN counts as infinite."""
+
+    loss: float | None = None
+    peak_loss: float | None = None
+    gradient_norm: float | None = None
+    peak_gradient_norm: float | None = None
+    rate: float | None = None
+    """The highest of its groups' learning rates."""
+
+
 class Meters(msgspec.Struct, frozen=True):
     """A trainer's figures. Rates cover about a minute, and totals this worker's whole life."""
 
@@ -27,6 +38,12 @@ class Meters(msgspec.Struct, frozen=True):
     training_s: float = 0.0
     expires_at: float = 0.0
     """If there is no commit by then, on the host's monotonic clock, the rates no longer hold."""
+    learning: Learning = Learning()
+    samples_used: int | None = None
+    tokens_used: int | None = None
+    """The whole group's, under streaming."""
+    late_share: float = 0.0
+    """Of the data, what will come after the end of the learning rate's schedule."""
 
     def at(self, now: float) -> Meters:
         if now < self.expires_at:

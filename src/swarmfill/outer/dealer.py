@@ -43,7 +43,9 @@ class Dealer:
 
     def hand(self, name: str) -> Hand:
         lagging = [each for each, at in self._absent_at.items() if monotonic() - at > _LAG_S]
-        return Hand(self._lender.lease(name), tuple(lagging[:_MOST_LAGGING]))
+        if (lease := self._lender.lease(name)) != Lease():
+            lease = lease._replace(used=self._lender.used())
+        return Hand(lease, tuple(lagging[:_MOST_LAGGING]))
 
     def deal(self, update: Update, outcome: Outcome) -> bool:
         """Settles and renews the leases. Returns whether all training is done and synced."""

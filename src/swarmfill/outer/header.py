@@ -24,6 +24,8 @@ class Entry(NamedTuple):
     claim: Claim = Claim()
     owed: float = 0.0
     """If it has missed the sync while it trains, the weight of the work that it will send later."""
+    tokens: float = 0.0
+    """The sum of the weights that `commit` was given for the steps in its offer."""
 
 
 class Header(NamedTuple):

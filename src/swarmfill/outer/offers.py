@@ -120,7 +120,7 @@ class Offers(Generic[T]):
             return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
         weight = self._weight(work) * memory.discount(self._name, claim.life)
-        return Entry(weight, staged.reached, offer.still, claim), offer.rows
+        return Entry(weight, staged.reached, offer.still, claim, tokens=work.weight), offer.rows
 
     def owed(self, work: Work) -> float:
         """See `Entry.owed`."""

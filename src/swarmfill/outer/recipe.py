@@ -38,7 +38,7 @@ class Recipe(NamedTuple):
     curve: bytes
     """A digest of the rates in each `span`, as far as they are known."""
     unit: str = "step"
-    """What the schedule goes by."""
+    """What a step of the schedule stands for, such as "256 sample"."""
 
     def difference(self, run: Recipe) -> tuple[str, str, str] | None:
         """The first setting that differs, with its value here and in the `run`."""
@@ -55,7 +55,7 @@ class Recipe(NamedTuple):
         if parting is None:
             return None
         steps = span(parting)
-        return f"schedule for {self.unit}s {steps.start:,} to {steps.stop - 1:,}", *_CURVES
+        return f"schedule for steps {steps.start:,} to {steps.stop - 1:,}", *_CURVES
 
     def replaces(self, run: Recipe | None) -> bool:
         return run is None or self.revision > run.revision

@@ -70,6 +70,8 @@ class OuterState:
         """The last inner step that anybody has trained. It is -1 from an early checkpoint."""
         self.idle_steps = 0
         """The commits made meanwhile, which bring syncs about and are no inner steps."""
+        self.tokens = 0.0
+        """The weights of all steps, each by the share of the parts that have synced it."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
@@ -130,6 +132,9 @@ class OuterState:
                 if self.buffers:
                     self._step_buffers(sync, total)
             self.syncs += 1
+            self.tokens += math.fsum(each.tokens for each in sync.counted.values()) / len(
+                self.names
+            )
         finished = bool(self.dealer and self.dealer.deal(update, outcome))
         if finished:
             self.stopped_at = self.trained_to
@@ -142,7 +147,7 @@ class OuterState:
         ]
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
-        own["trained_to"] = self.trained_to
+        own["trained_to"], own["tokens"] = self.trained_to, self.tokens
         rare = {"shift": self.shift, "stopped_at": self.stopped_at, "idle_steps": self.idle_steps}
         return own | {name: value for name, value in rare.items() if value} | self.buffers
 
@@ -151,7 +156,10 @@ class OuterState:
         self.syncs, self.shift = state_dict["syncs"], state_dict.get("shift", 0)
         self.stopped_at = state_dict.get("stopped_at", 0)
         self.trained_to = state_dict.get("trained_to", -1)
-        self.idle_steps = state_dict.get("idle_steps", 0)
+        self.idle_steps, self.tokens = (
+            state_dict.get("idle_steps", 0),
+            state_dict.get("tokens", 0.0),
+        )
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
         self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}

@@ -12,7 +12,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import torch
 
@@ -44,6 +44,13 @@ class GaveUp(WorkerClosed):
         return "This worker gave up on a group that had stopped, after a SIGTERM. Join again."
 
 
+class Used(NamedTuple):
+    """What the whole group has trained on."""
+
+    samples: int
+    tokens: int
+
+
 class Training(ABC):
     """A model and the rule by which the group changes it."""
 
@@ -54,6 +61,10 @@ class Training(ABC):
     reduction: Reduction = "mean"
     loss = math.nan
     """The contributors' mean loss in the last update."""
+    gradient_norm: float | None = None
+    inner_rate: float | None = None
+    """Of this worker's last step, where that is its own."""
+    used: Used | None = None
     _before_last_word: dict[str, Any] | None = None
     note = b""
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
@@ -209,11 +220,15 @@ class Worker:
         require_weight(weight)
         number = loss.item() if isinstance(loss, torch.Tensor) else loss
         self.core.controls.meter.enter(time.monotonic())
-        result = self._commit(number, weight)
+        result, training = self._commit(number, weight), self._training
+        if weight != NO_WEIGHT:
+            norm, rate = training.gradient_norm, training.inner_rate
+            self.core.controls.meter.stepped(time.monotonic(), number, norm, rate)
         self._meter(float(weight) if result.used and weight != NO_WEIGHT else 0.0)
         return result
 
     def _meter(self, tokens: float) -> None:
+        self.core.controls.meter.used = self._training.used
         self.core.controls.meter.leave(time.monotonic(), self.step, tokens, self.loss)
 
     def _commit(self, loss: float | None, weight: float) -> Commit:
@@ -348,6 +363,30 @@ class Worker:
     def loss(self) -> float:
         """The mean of the losses that the last update's contributors gave to `commit`."""
         return self._training.loss
+
+    @property
+    def gradient_norm(self) -> float | None:
+        """Under a DiLoCo, that of this worker's last step, before any clipping."""
+        return self._training.gradient_norm
+
+    @property
+    def samples_used(self) -> int:
+        """How many samples the group has been through, in all epochs. It is 0 with no sampler."""
+        return self._counts().samples
+
+    @property
+    def tokens_used(self) -> int:
+        """The sum of the weights that the group has given to `commit`, as far as it has synced."""
+        return self._counts().tokens
+
+    @property
+    def used(self) -> Used | None:
+        return self._training.used
+
+    def _counts(self) -> Used:
+        if (used := self.used) is None:
+            raise ConfigError("Only StreamingDiLoCo counts the group's samples and tokens.")
+        return used
 
     @property
     def rank(self) -> int:

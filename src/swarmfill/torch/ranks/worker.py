@@ -15,7 +15,7 @@ import torch
 from swarmfill.checkpoint.locations import locate
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.torch.compat.numbers import as_number
-from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
+from swarmfill.torch.member import Standby, Used, Worker, require_sampler, require_weight
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.state.keeping import values_kept
 from swarmfill.updates.results import Commit, JoinReport, Statistics
@@ -55,6 +55,8 @@ class _View(NamedTuple):
     loss: float
     rank: int
     size: int
+    gradient_norm: float | None
+    used: Used | None
     statistics: Statistics
     noticed: bool
     """Some rank has had a notice of preemption, which each now gives to its program."""
@@ -193,6 +195,14 @@ class RankWorker(Worker):
         return self._view.loss
 
     @property
+    def gradient_norm(self) -> float | None:
+        return self._view.gradient_norm
+
+    @property
+    def used(self) -> Used | None:
+        return self._view.used
+
+    @property
     def rank(self) -> int:
         return self._view.rank
 
@@ -229,7 +239,7 @@ class RankWorker(Worker):
         def leading(gathered: list[Any]) -> tuple[Any, _View]:
             result, real = lead([each for each, _ in gathered]), self._real
             noticed = self._notice.held or any(held for _, held in gathered)
-            place = real.step, real.loss, real.rank, real.size
+            place = real.step, real.loss, real.rank, real.size, real.gradient_norm, real.used
             return result, _View(*place, real.statistics(), noticed)
 
         if not self._life.closed:

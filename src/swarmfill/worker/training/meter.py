@@ -8,7 +8,7 @@ import threading
 from collections import deque
 from typing import NamedTuple
 
-from swarmfill.ops.report import Join, Meters
+from swarmfill.ops.report import Join, Learning, Meters
 from swarmfill.updates.results import JoinReport
 
 _WINDOW_S, _SAMPLE_S = 60.0, 1.0
@@ -22,11 +22,31 @@ class _Totals(NamedTuple):
     training_s: float = 0.0
 
 
+class _Peak:
+    """The highest value of the last window, and of up to half a window before it."""
+
+    def __init__(self) -> None:
+        self._halves: dict[int, float] = {}
+
+    def after(self, now: float, value: float | None) -> tuple[float | None, float | None]:
+        """The value as it is reported, and the peak."""
+        half = int(2 * now / _WINDOW_S)
+        self._halves = {at: peak for at, peak in self._halves.items() if at >= half - 2}
+        if value is not None:
+            value = math.inf if math.isnan(value) else float(value)
+            self._halves[half] = max(self._halves.get(half, value), value)
+        return value, max(self._halves.values(), default=None)
+
+
 class TrainingMeter:
     """The trainer's thread feeds it, and any thread may `read` it."""
 
     def __init__(self) -> None:
-        self.held_back = False
+        self.held_back, self.late_share = False, 0.0
+        self.used: tuple[int, int] | None = None
+        """The group's samples and tokens."""
+        self._learning = Learning()
+        self._losses, self._norms = _Peak(), _Peak()
         self._samples: deque[_Totals] = deque()
         self._latest: tuple[_Totals, _Totals, int, float] | None = None
         """The window's two ends, the step and the loss. It is only ever replaced whole."""
@@ -42,6 +62,13 @@ class TrainingMeter:
         """An optimizer's step is training, if it is the trainer that has spent the time."""
         if threading.get_ident() == self._committing:
             self._optimizer_s += seconds
+
+    def stepped(
+        self, now: float, loss: float | None, gradient_norm: float | None, rate: float | None
+    ) -> None:
+        """The figures of the trainer's own step, whether that was used or not."""
+        losses, norms = self._losses.after(now, loss), self._norms.after(now, gradient_norm)
+        self._learning = Learning(*losses, *norms, rate)
 
     def leave(self, now: float, step: int, tokens: float, loss: float = math.nan) -> None:
         """`commit` returns. There are no `tokens` if it had no gradient, or that was not used."""
@@ -68,6 +95,7 @@ class TrainingMeter:
         span_s, steps = last.at - first.at, last.steps - first.steps
         per_s = 1 / span_s if span_s else 0.0
         interval_s = max(span_s / max(steps, 1), since_read_s)
+        samples_used, tokens_used = self.used or (None, None)
         return Meters(
             step=step,
             loss=float(loss) if math.isfinite(loss) else None,
@@ -78,6 +106,10 @@ class TrainingMeter:
             tokens=last.tokens,
             training_s=last.training_s,
             expires_at=last.at + max(_LEAST_EXPIRY_S, _EXPIRY_STEPS * interval_s),
+            learning=self._learning,
+            samples_used=samples_used,
+            tokens_used=tokens_used,
+            late_share=self.late_share,
         )
 
 

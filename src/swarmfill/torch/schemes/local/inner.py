@@ -89,6 +89,7 @@ class Inner:
         firsts = {id(param): twins.get(name, name) for name, param in self.stepped.items()}
         self.recipes = RecipeReader(self._optimizers, schedulers, firsts)
         self._schedules = Schedules(schedulers, inner_steps)
+        self.require_unstepped = self._schedules.require_unstepped
         self._stepping = self._stepped = False
         self._norm, self._had_gradient = 0.0, False
         self._rates: set[float] = set()
@@ -103,6 +104,7 @@ class Inner:
     def step(
         self,
         step: int,
+        scheduled: int,
         name: str,
         group_is_idle: bool,
         backs_off: bool,
@@ -110,12 +112,13 @@ class Inner:
     ) -> bool:
         """Takes one inner step. If the gradient is not finite, it skips that and returns False.
 
-        The gradient is dropped in the `muted` ranges of the parameters' values, laid end to end. A
-        skipped step lowers the loss scale only if `backs_off`.
+        `scheduled` is its place in the schedule. The gradient is dropped in the `muted` ranges of
+        the parameters' values, laid end to end. A skipped step lowers the loss scale only if
+        `backs_off`.
         """
         self._require_same_trained()
         self._watch.check(self.stepped, group_is_idle)
-        self.wind_schedulers(step)
+        self.wind_schedulers(scheduled)
         scaler = self.scaler
         gradients = [param.grad for param in self.stepped.values() if param.grad is not None]
         if not gradients:
@@ -153,6 +156,10 @@ class Inner:
     def gradient_norm(self) -> float:
         """Of the last step, before any clipping."""
         return self._norm
+
+    def highest_rate(self) -> float:
+        """Of the last step's."""
+        return max(self._rates, default=0.0)
 
     def adaptive_rate(self) -> tuple[float, bool]:
         """One figure for the last step's rates, or 0 if no optimizer keeps more than a momentum.

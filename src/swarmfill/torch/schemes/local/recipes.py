@@ -13,7 +13,8 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from xxhash import xxh3_64_digest
 
-from swarmfill.outer.recipe import DIGEST_BYTES, POINTS, SPANS, Recipe
+from swarmfill.outer.course import end_of
+from swarmfill.outer.recipe import DIGEST_BYTES, POINTS, SPANS, Recipe, span
 from swarmfill.torch.compat.wrappers import within
 from swarmfill.torch.schemes.local.curves import Rates, rate_of, scheduled_rates
 
@@ -64,7 +65,7 @@ class RecipeReader:
         self._is_set_by_hand = False
         self._highest = list(self._bases)
 
-    def read(self, revision: int) -> Recipe:
+    def read(self, revision: int, samples_per_step: int | None = None) -> Recipe:
         """A rate that was set outside a run is a base rate, unless the loop sets any."""
         groups = (group for each in self._optimizers for group in each.param_groups)
         for at, (curve, group) in enumerate(zip(self._curves, groups, strict=False)):
@@ -86,7 +87,16 @@ class RecipeReader:
                 self._digest(each[start : start + POINTS].tobytes() for each in levels)
                 for start in range(0, min((len(levels[at]) for at in used), default=0), POINTS)
             ),
+            f"{samples_per_step} sample" if samples_per_step else "step",
         )
+
+    @property
+    def end(self) -> int | None:
+        """The step by which the schedule of every trained parameter has ended, if it ever has."""
+        steps = [step for number in range(SPANS) for step in span(number)]
+        curves = (self._curves[at] for at in set(self._group_of))
+        ends = [None if each is None else end_of(steps, each.tolist()) for each in curves]
+        return max(filter(None, ends)) if ends and all(ends) else None
 
     def covers(self, rates: Sequence[float]) -> bool:
         """Takes the groups' rates in a step. False if any is higher than the recipe ever has it."""

@@ -89,6 +89,14 @@ class Schedules:
                     stepping.step_scheduler(scheduler, torch.nan)
             self._step += 1
 
+    def require_unstepped(self) -> None:
+        for scheduler, lead in zip(self._schedulers, self._leads or (), strict=False):
+            if _steps_of(scheduler, self._step) > self._step + lead:
+                raise ValueError(
+                    "With samples_per_step, only commit() may step the scheduler. Nothing was "
+                    "committed. Take scheduler.step() out of the loop."
+                )
+
     def load(self, step: int, shared: bytes) -> None:
         """Like `wind`, from the marks that were `shared` if they are of these schedules."""
         their_print, marks, *leads = tensors.unpack(shared) if shared else (None, [])

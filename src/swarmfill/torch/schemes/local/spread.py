@@ -30,7 +30,8 @@ class _SpreadInner:
         self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
         self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
-        self.recipes = inner.recipes
+        self.recipes, self.highest_rate = inner.recipes, inner.highest_rate
+        self.require_unstepped = inner.require_unstepped
         team.guard, inner.total, inner.speaker = inner.guarded, team.node.total, team.node.speaker
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))

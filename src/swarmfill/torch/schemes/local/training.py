@@ -125,6 +125,7 @@ class LocalTraining(Scheme, Generic[S]):
     state: LocalState
     _inner: Inner
     _averaged: Averaged
+    _samples_per_step: int | None = None
 
     def __init__(
         self,
@@ -183,7 +184,10 @@ class LocalTraining(Scheme, Generic[S]):
             self.sampler.leftover = self._leftover
 
     def _read_recipe(self) -> Recipe | None:
-        self._recipe = None if self._differs else self._inner.recipes.read(self._revision)
+        reader = self._inner.recipes
+        self._recipe = (
+            None if self._differs else reader.read(self._revision, self._samples_per_step)
+        )
         return self._recipe
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
@@ -381,7 +385,9 @@ class LocalTraining(Scheme, Generic[S]):
         )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
         muted, began = stages.reached(self.sampler, batch, inner.params), time.monotonic()
-        used = inner.step(self.step_of(core), core.name, idle, backs_off, muted)
+        step = self.step_of(core)
+        used = inner.step(step, self._scheduled(step), core.name, idle, backs_off, muted)
+        self.gradient_norm, self.inner_rate = inner.gradient_norm(), inner.highest_rate()
         core.controls.meter.optimized(time.monotonic() - began)
         assert self._sync_thread
         (rate, is_by_recipe), own, run = inner.adaptive_rate(), self._recipe, self._memory.recipe
@@ -396,8 +402,12 @@ class LocalTraining(Scheme, Generic[S]):
         self._borrower.step()
         return used
 
+    def _scheduled(self, step: int) -> int:
+        """The schedule's step at this inner step."""
+        return step
+
     def _wind(self, step: int) -> None:
-        self._inner.wind_schedulers(step)
+        self._inner.wind_schedulers(self._scheduled(step))
         self.state.schedules = self._inner.shared_schedules()
 
     def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
@@ -421,7 +431,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._outdated, self.state.in_step = False, True
         self._averaged.frozen.hand_out()
         self._restart()
-        self._inner.load(self._group_steps(), self.state.schedules)
+        self._inner.load(self._scheduled(self._group_steps()), self.state.schedules)
         self.state.schedules = self._inner.shared_schedules()
         if self._after_load:
             self._after_load()

@@ -7,6 +7,7 @@ import copy
 import functools
 import logging
 import math
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -28,6 +29,7 @@ from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, Worke
 from swarmfill.net import forks
 from swarmfill.outer import books, buffers
 from swarmfill.outer.books import Books, Model
+from swarmfill.outer.course import Course, Place
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.excuses import Excuses
 from swarmfill.outer.header import Header
@@ -38,7 +40,7 @@ from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Memory
 from swarmfill.state import restoring
-from swarmfill.torch.member import GaveUp, Worker, sampler_entries
+from swarmfill.torch.member import GaveUp, Used, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
 from swarmfill.torch.schemes.local import masks
@@ -77,7 +79,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     The replicated state is each part's synced weights and outer momentum, in `precision`. The
     model's own weights, the inner `optimizer` and the `scaler` are local. A joiner's optimizer
-    starts fresh, and its `scheduler` is advanced to the group's step.
+    starts fresh, and its `scheduler` is advanced to the group's step. With `samples_per_step`, the
+    scheduler takes a step for so many of the group's samples, however many workers there are.
 
     With a GPU as `outer_device`, that state is kept, quantized, stepped and hashed there, and only
     an eighth of a sync's bytes cross the bus. Use it if the GPU has 6 bytes to spare for each
@@ -103,6 +106,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         inner_revision: int = 0,
         weight_copies: Mapping[str, Meaning] | None = None,
         sampler: Sampler | None = None,
+        samples_per_step: int | None = None,
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
         unsynced_buffers: Sequence[str] = (),
@@ -121,6 +125,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._named = {name: float(value) for name, value in given.items() if value is not None}
         rule = Rule(bits, self._named.get("outer_rate", 1.0), self._named.get("outer_momentum", 0))
         inner_steps = require_whole("inner_steps", inner_steps, 1)
+        if samples_per_step is not None:
+            self._samples_per_step = require_whole("samples_per_step", samples_per_step, 1)
+            if not sampler:
+                raise ConfigError("samples_per_step needs a sampler, which counts the samples")
         self._model = model
         weights, team = open_model(model, constant_buffers, local_buffers, device, data_mesh)
         self.team = team
@@ -138,6 +146,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
+        self._course = Course(self._samples_per_step, self._inner.recipes.end, inner_steps)
+        self._reported = 0, 0
+        """The samples that the group has reported, and this trainer's batches among them."""
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
         self._synced.outer = dict(self._named)
         self._synced.coarse = list(map(self._live.narrow, range(schedule.parts)))
@@ -220,6 +231,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.notes[PARTS_NOTE] = self.state.parts.encode() if self.state.parts else None
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
+        self._recount()
         self._copied.clear()  # The parts have no seals to be checked against yet.
         return super()._found(config, size, step)
 
@@ -351,6 +363,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if self._books.has_lost_lease():
             return self._finish_step(thread, Header(), used=False)
         idle = all(param.grad is None for param in inner.stepped.values())
+        if self._samples_per_step:
+            inner.require_unstepped()
         if self._synced.is_untrained:
             self._begin_training()
         used = self._step_inner(core, loss, self._books.group_is_idle)
@@ -391,6 +405,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         elif outcome.syncs and not (update.partial or self._joining):
             for sync in outcome.syncs:  # A standby's model must be ready to train at any moment.
                 self._reset(self._schedule.part(sync.number))
+            self._recount()
             self._wind(self._group_steps())
 
     def _new_sync_thread(self, core: api.Worker) -> StreamingSyncThread:
@@ -432,6 +447,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         thread.resume(self._books.position)  # A trainer can hang in the merge, as on another rank.
         after = self._noted(self._books.merge(header))
         self._resume(thread)
+        self._core.controls.meter.late_share = self._course.review(self._place(self._step))
         last = after.last or before.last
         contributors = last.contributors if last else ()
         reloaded = before.reloaded or after.reloaded  # A reload can also end inside `save`.
@@ -443,7 +459,29 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.loss = news.last.loss if news.last else self.loss
         self._step, self._finished = self._books.step, self._books.finished
         self._share = self._sync_thread.share
+        if news.lease and news.lease != Lease():
+            self._reported = news.lease.used, news.lease.first
+        self.used = Used(self._reported[0], round(self._synced.tokens))
         return news
+
+    def _recount(self) -> None:
+        """Reads the count of samples from a state that no lease of this trainer's has come with."""
+        self._reported = self._lender.used() if self._lender else 0, sys.maxsize
+        self.used = Used(self._reported[0], round(self._synced.tokens))
+        self._course.restart()
+
+    def _take_load(self) -> None:
+        self._recount()
+        super()._take_load()
+
+    def _place(self, step: int) -> Place:
+        samples, first = self._reported
+        batch_size, total = self.sampler.extent if self.sampler else (0, None)
+        unreported = max(self._borrower.reached - first, 0)
+        return Place(step, samples, unreported, batch_size * self._share[1], total)
+
+    def _scheduled(self, step: int) -> int:
+        return self._course.scheduled(self._place(step))
 
     def _report_waits(self) -> None:
         now = time.monotonic()
