@@ -16,7 +16,8 @@ STEPS, PLANNED, LENGTH = 40, 8, 40 * 8
 
 
 def decay(step):
-    assert step <= STEPS, "as some trainers' schedules do"
+    if step > STEPS:
+        raise ValueError("Some trainers' schedules do this.")
     return min(1, (STEPS - step) / 10)
 
 
