@@ -46,6 +46,24 @@ def test_each_sample_is_used_once_an_epoch_whoever_comes_goes_or_is_left_out(see
     assert seen == dict.fromkeys(range(length), epochs)
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_a_fraction_of_an_epoch_ends_the_run_there_and_a_restore_may_go_on(seed):
+    dice, seen = random.Random(seed), []
+    length, sampler = dice.randint(1, 60), None
+    for end in sorted(dice.sample(range(1, 3 * length + 1), 2)):
+        before, sampler = sampler, Sampler(length, dice.randint(1, 7), epochs=end / length)
+        if before:
+            sampler.load_state_dict(sampler.resumed(before.state_dict()))
+        while not sampler.done:
+            size = dice.randint(1, 5)
+            used = [rank for rank in range(size) if dice.random() > 0.3]
+            seen += [index for rank in used for index in share(sampler, rank, size)]
+            sampler.advance(update(size, used))
+        counts = collections.Counter(seen)
+        assert (len(seen), sampler.epoch) == (end, end // length) and not sampler.batch(0, 1)
+        assert {counts[index] - end // length for index in range(length)} <= {0, 1}
+
+
 @pytest.mark.parametrize("size", [2, 3, 7])
 @pytest.mark.parametrize("nonfinite", [False, True])
 def test_a_worker_that_is_always_late_or_broken_holds_no_sample_back(size, nonfinite):

@@ -5,13 +5,13 @@ import time
 import msgspec
 
 from swarmfill.group.node.status import GroupStatus, MemberStatus, Traffic
-from swarmfill.ops.report import Join, Meters, Report
+from swarmfill.ops.report import Join, Learning, Meters, Report
 from swarmfill.ops.wire import Host, Status
 from swarmfill.transfer.serve.donor import DonorStatistics
 
 
 def report_of(name, step=7, **changes):
-    meters = Meters(step, 1 / step, 2.0, 1000.0, 0.5, 10, 5000.0, 2.5)
+    meters = Meters(step, 1 / step, 2.0, 1000.0, 0.5, 10, 5000.0, 2.5, 0.0, Learning(*[1.0] * 5))
     join = Join(time.time(), step, 3.0, {"pull": 2.0, "ready": 1.0}, 100, {"donor": 100})
     report = Report(name, "ab", "1.0", time.time(), 2 * time.time(), meters, False, 1e8, 2e8, join)
     return msgspec.structs.replace(report, **changes)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import bisect
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from swarmfill.data import quarantine, spans
@@ -19,6 +19,11 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 _MAX_ASIDE = 1024
 """Beyond so many batches, the earliest have their last try before their epoch's end."""
 _FRESH_PER_SHORT = 32
+
+
+def end_of(state: Mapping[str, Any]) -> int | None:
+    """The samples of all epochs, if there is a last one."""
+    return None if state["epochs"] is None else round(state["epochs"] * state["length"])
 
 
 class BatchPool:
@@ -83,7 +88,7 @@ class BatchPool:
 
     def is_pressing(self, span: Span) -> bool:
         """Whether its epoch has no fresh batch left."""
-        return self.epoch_of(span) < self._next // self._length
+        return self.epoch_of(span) < self._next // self._length or not self.has_fresh
 
     @property
     def has_fresh(self) -> bool:
@@ -108,7 +113,7 @@ class BatchPool:
         size, turn = self._state["batch_size"], self._next - 1
         for span in recut:
             if span.carried and span.size < size and not (span.noted or self.is_pressing(span)):
-                last = (self.epoch_of(span) + 1) * self._length - 1
+                last = self._epochs_end(span.start) - 1
                 turn = min(turn + _FRESH_PER_SHORT * size, last)
                 self._returned.append(spans.to_text(span, turn))
                 self._sorted = False
@@ -196,7 +201,7 @@ class BatchPool:
         )
         if crowded or not self.has_fresh:
             return None
-        size, left = self._state["batch_size"], self._length - self._next % self._length
+        size, left = self._state["batch_size"], self._epochs_end(self._next) - self._next
         span = (
             Span(self._next, size, min(count, left // size))
             if left >= size
@@ -206,8 +211,12 @@ class BatchPool:
         return span
 
     def _exists(self, position: int) -> bool:
-        epochs = self._state["epochs"]
-        return epochs is None or position < epochs * self._length
+        return (end := end_of(self._state)) is None or position < end
+
+    def _epochs_end(self, position: int) -> int:
+        """The last epoch may be cut short."""
+        whole, end = (position // self._length + 1) * self._length, end_of(self._state)
+        return whole if end is None or position >= end else min(whole, end)
 
     # Samples that may end workers.
 

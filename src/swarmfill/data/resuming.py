@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from swarmfill.data import leases, old_samplers, parts
-from swarmfill.data.pool import BatchPool
+from swarmfill.data.pool import BatchPool, end_of
 from swarmfill.data.quarantine import Health
 from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span, trimmed
@@ -128,6 +128,7 @@ def cut_anew(state: dict[str, Any], cut: parts.Cut) -> None:
 def _before_a_scrap(state: Mapping[str, Any]) -> Span | None:
     """The fresh samples to deal apart, if the new size would end this epoch on a batch of one."""
     size, left = state["batch_size"], -state["next"] % state["length"]
+    left = left if (end := end_of(state)) is None else min(left, max(end - state["next"], 0))
     return Span(state["next"], min(left, size + 1)) if left % size == 1 else None
 
 

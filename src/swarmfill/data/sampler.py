@@ -15,7 +15,7 @@ from swarmfill.data import batch_notes, leases, resuming, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
 from swarmfill.data.outages import Usual
-from swarmfill.data.pool import BatchPool
+from swarmfill.data.pool import BatchPool, end_of
 from swarmfill.data.settling import Settlement
 from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Span
@@ -60,7 +60,7 @@ class Sampler:
         length: int,
         batch_size: int = 1,
         *,
-        epochs: int | None = 1,
+        epochs: float | None = 1,
         shuffle: bool = True,
         seed: int = 0,
         inner_steps: int = 1,
@@ -70,7 +70,7 @@ class Sampler:
         self._settings: dict[str, Any] = {
             "length": self.length,
             "batch_size": _whole("batch_size", batch_size),
-            "epochs": None if epochs is None else _whole("epochs", epochs),
+            "epochs": None if epochs is None else _epochs(epochs),
             "shuffle": bool(shuffle),
             "seed": _whole("seed", seed, least=0),
             "inner_steps": _whole("inner_steps", inner_steps),
@@ -172,8 +172,8 @@ class Sampler:
     @property
     def done(self) -> bool:
         """Every epoch is complete, but for the samples that are `owed` to a lone worker."""
-        state = self._shown().state
-        return self.epoch == state["epochs"] and not state["retrying"]
+        end = end_of((shown := self._shown()).state)
+        return end is not None and shown.first_open() >= end and not shown.state["retrying"]
 
     @property
     def epoch(self) -> int:
@@ -185,8 +185,7 @@ class Sampler:
     @property
     def extent(self) -> tuple[int, int | None]:
         """For adapters: the run's batch size, and the samples of all its epochs if they end."""
-        epochs = self.state["epochs"]
-        return self.state["batch_size"], epochs and epochs * self.length
+        return self.state["batch_size"], end_of(self.state)
 
     @property
     def owed(self) -> int:
@@ -335,6 +334,13 @@ def _whole(name: str, value: int, least: int = 1) -> int:
     if not (hasattr(value, "__index__") and least <= value < 1 << 63):
         raise ConfigError(f"{name} must be a whole number from {least} to 2**63 - 1, not {value!r}")
     return operator.index(value)
+
+
+def _epochs(epochs: float) -> float:
+    """With a fraction, the run ends within its last epoch."""
+    if isinstance(epochs, float) and 0 < epochs < 1 << 53:
+        return int(epochs) if epochs.is_integer() else float(epochs)
+    return _whole("epochs", epochs)  # type: ignore[arg-type]
 
 
 def _checked(fingerprint: str | None) -> str | None:
