@@ -11,7 +11,7 @@ from cryptography.x509.oid import NameOID
 
 from swarmfill._native import TlsError
 from swarmfill.errors import CredentialsError
-from swarmfill.net import authority, signatures
+from swarmfill.net import authority, signatures, signing
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import Revocations
@@ -49,9 +49,9 @@ def test_a_lab_cannot_sign_for_a_name_outside_its_own(run, subject):
     parts = (part.split("=") for part in subject.split())
     name = x509.Name([x509.NameAttribute(oids[kind], text) for kind, text in parts])
     until = datetime.now(UTC) + timedelta(days=1)
-    draft = authority._draft(name, run.oslo.certificate.subject, key, run.oslo.key, until, None)
+    draft = signing.draft(name, run.oslo.certificate.subject, key, run.oslo.key, until, None)
     chain = [draft.sign(run.oslo.key, hashes.SHA256()), run.oslo.certificate]
-    (folder / "worker.pem").write_bytes(authority._bundle(chain))
+    (folder / "worker.pem").write_bytes(signing.bundle(chain))
     with pytest.raises((TlsError, CredentialsError)):
         accept(Credentials.load(run.worker(run.root, "a")), showing(folder))
 

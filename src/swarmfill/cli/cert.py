@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import functools
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -12,6 +15,7 @@ from swarmfill.net import authority, signatures
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
+from swarmfill.net.signatures import Subject
 
 FOLDER = click.Path(file_okay=False, path_type=Path)
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -33,9 +37,31 @@ _days = click.option(
 )
 
 
+def _named(command: Callable[..., None]) -> Callable[..., None]:
+    """Gives the command a `Subject` for its NAME."""
+
+    @click.option(
+        "--pool",
+        is_flag=True,
+        help="One secret for many machines. Each worker that starts from it gets its own name.",
+    )
+    @click.option(
+        "--role",
+        type=click.Choice(["worker", "observer"]),
+        default="worker",
+        show_default=True,
+        help="An observer can only run status, pull and follow.",
+    )
+    @functools.wraps(command)
+    def run(name: str, pool: bool, role: str, **rest: Any) -> None:
+        command(Subject.parse(name, pool, role == "observer"), **rest)
+
+    return run
+
+
 @click.group()
 def cert() -> None:
-    """Make a run's authority, and certificates for its labs and workers.
+    """Make a run's authority, and certificates for its labs, workers and pools.
 
     A NAME is WORKER, LAB/WORKER, or LAB/ for a lab's own authority. A lab can sign only for names
     that begin with its own.
@@ -56,23 +82,25 @@ def init(folder: Path, days: int) -> None:
 @click.argument("folder", type=FOLDER)
 @_signer
 @_days
-def issue(name: str, folder: Path, signer: Path, days: int) -> None:
+@_named
+def issue(name: Subject, folder: Path, signer: Path, days: int) -> None:
     """Make a key and a certificate for NAME in FOLDER."""
     issuer, revoked = Authority.load(signer), Revocations(signer / RUN_FILE)
     _require_unrevoked(issuer, revoked, name)
     subject = issuer.issue(folder, name, days)
     if revoked.entries:
         Revocations(folder / RUN_FILE).adopt(revoked.entries)
-    click.echo(f"Issued the credentials of {subject} in {folder}.")
+    click.echo(f"Issued the credentials of {subject.title} in {folder}.")
 
 
 @cert.command()
 @click.argument("name")
 @click.argument("folder", type=FOLDER)
-def request(name: str, folder: Path) -> None:
+@_named
+def request(name: Subject, folder: Path) -> None:
     """Make a key in FOLDER, and a request to sign it elsewhere.
 
-    If FOLDER has a key already, the request is to renew its certificate.
+    If FOLDER has a key already, the request is to renew its certificate, of the same kind.
     """
     click.echo(f"Send {authority.request(folder, name)} to the signer. It holds no secret.")
 
@@ -82,15 +110,16 @@ def request(name: str, folder: Path) -> None:
 @click.argument("request_path", metavar="REQUEST", type=FILE)
 @_signer
 @_days
-def sign(name: str, request_path: Path, signer: Path, days: int) -> None:
+@_named
+def sign(name: Subject, request_path: Path, signer: Path, days: int) -> None:
     """Sign REQUEST if it asks for NAME, and print the answer."""
     issuer = Authority.load(signer)
     _require_unrevoked(issuer, Revocations(signer / RUN_FILE), name)
     click.echo(issuer.sign(request_path, name, days), nl=False)
 
 
-def _require_unrevoked(issuer: Authority, revoked: Revocations, name: str) -> None:
-    if revoked.covers(full := str(issuer.adopt(signatures.Subject.parse(name)))):
+def _require_unrevoked(issuer: Authority, revoked: Revocations, name: Subject) -> None:
+    if revoked.covers(full := str(issuer.adopt(name))):
         raise CredentialsError(f"{full} has been revoked for good. Choose another name.")
 
 
@@ -101,9 +130,8 @@ def install(answer: Path, folder: Path) -> None:
     """Put the signer's ANSWER beside its key in FOLDER."""
     chain = signatures.read_chain(answer)
     subject = authority.install(folder, chain)
-    click.echo(
-        f"Installed the certificate of {subject} in run {signatures.fingerprint(chain[-1])}."
-    )
+    run = signatures.fingerprint(chain[-1])
+    click.echo(f"Installed the certificate of {subject.title} in run {run}.")
 
 
 @cert.command()
@@ -116,8 +144,9 @@ def show(folder: Path) -> None:
         role = f"the authority of {signer.lab}/" if signer.lab else "the run's authority"
         expires_at_s = signer.certificate.not_valid_after_utc.timestamp()
     else:
-        identity = Credentials.load(folder).identity
-        role, expires_at_s = identity.name, identity.expires_at_s
+        credentials = Credentials.load(folder)
+        role = Subject.of(signatures.read_chain(credentials.certificate_path)[0].subject).title
+        expires_at_s = credentials.identity.expires_at_s
     run_path = folder / RUN_FILE
     click.echo(f"name     {role}")
     click.echo(f"run      {signatures.fingerprint(signatures.read_chain(run_path)[0])}")

@@ -14,6 +14,7 @@ from swarmfill.cli.options import echo_json, json_option, parse_size, plain, tal
 from swarmfill.config import Config
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Act
 from swarmfill.ops.diagnosis import GBPS, Diagnosis, Measured, diagnose
 from swarmfill.ops.probe import measure
 
@@ -67,7 +68,7 @@ def doctor(
     Run it where the worker will run. It pulls a little of the state from each neighbor, then from
     all at once, and keeps nothing. Training goes on, as it does during a join.
     """
-    credentials = Credentials.load(config.credentials)
+    credentials = Credentials.load(config.credentials).require(Act.MEASURE)
     _, port = addresses.parse(config.listen)
     measured = measure(credentials, config.neighbors, sample_s, sample_size, port, config.discovery)
     updates = replace(measured.updates, update_bytes=update_size or measured.updates.update_bytes)

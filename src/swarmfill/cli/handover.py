@@ -15,6 +15,7 @@ from swarmfill.group.events import MAX_NAMED, Handover
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Act
 from swarmfill.ops import wire
 from swarmfill.ops.survey import survey
 from swarmfill.start.take_over import TakeOver
@@ -67,7 +68,7 @@ def handover(
     Every worker saves its copy in its handover_folder, and exits. When the programs start again,
     they go on from those copies by themselves. Install the change on every machine first.
     """
-    credentials = Credentials.load(config.credentials)
+    credentials = Credentials.load(config.credentials).require(Act.ORDER)
     Preferences(dict(prefer))
     found = asyncio.run(survey(config.neighbors, credentials))
     group = _live_group(found)
@@ -165,7 +166,7 @@ def take_over(path: str | None, force: bool, yes: bool) -> None:
     run's workers. With --force it does not, and if they are only cut off there will be two runs.
     """
     config = Config.load(path)
-    credentials = Credentials.load(config.credentials)
+    credentials = Credentials.load(config.credentials).require(Act.ORDER)
     taking = TakeOver(config, credentials, force)
     name, note = credentials.name, taking.note
     checkpoint.read(taking.folder / note.file, "take over from")

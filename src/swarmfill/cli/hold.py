@@ -16,6 +16,8 @@ from swarmfill.checkpoint.locations import Location
 from swarmfill.cli.options import Place, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Act
 from swarmfill.outer.holder import Holder
 
 log = logging.getLogger(__name__)
@@ -48,6 +50,7 @@ def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> No
     It serves joiners, and outlives the workers. With `stable = true` in its settings it also votes.
     It needs a certificate and a port of its own, but no model, GPU or PyTorch.
     """
+    Credentials.load(config.credentials).require(Act.HOLD)
     if every_s and not checkpoint:
         raise ConfigError("--every needs --checkpoint.")
     if checkpoint:

@@ -11,6 +11,7 @@ from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Act
 from swarmfill.ops import wire
 from swarmfill.ops.survey import choose_origin, reserve, survey_stopped
 from swarmfill.ops.trust import exchange
@@ -33,7 +34,7 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     The other survivors join the new run by themselves, and the old run can never rejoin it. Make
     sure that the missing members are dead: if they are only cut off, they may still be training.
     """
-    credentials = Credentials.load(config.credentials)
+    credentials = Credentials.load(config.credentials).require(Act.ORDER)
     asyncio.run(exchange(config.neighbors, credentials))
     found = asyncio.run(survey_stopped(config.neighbors, credentials))
     origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))

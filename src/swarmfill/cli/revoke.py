@@ -1,4 +1,4 @@
-"""`swarmfill revoke`: shut a worker or a lab out of a running group."""
+"""`swarmfill revoke`: shut a worker, a pool or a lab out of a running group."""
 
 from __future__ import annotations
 
@@ -13,7 +13,9 @@ from swarmfill.config import Config
 from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
+from swarmfill.net.name_rules import is_instance, pool_of
 from swarmfill.net.revocation import Revocations
+from swarmfill.net.roles import Act
 from swarmfill.net.signatures import Subject, read_chain
 from swarmfill.ops import revoking
 from swarmfill.ops.wire import Declined
@@ -32,13 +34,14 @@ from swarmfill.ops.wire import Declined
 @click.option("-y", "--yes", is_flag=True, help="Do not ask, even if this stops the run.")
 @click.option("--absent", is_flag=True, help="NAME is right, even if no such worker is known.")
 def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> None:
-    """Shut the worker NAME, or the whole lab NAME/, out of the run for good.
+    """Shut the worker or the pool NAME, or the whole lab NAME/, out of the run for good.
 
     The members pass it to each other, and close that name's connections. The exit status is 0 only
     once every member, standby and holder has confirmed it, and if the run or the authority knows
     of such a name. If no worker can be reached, nothing is revoked.
     """
-    signer, credentials = Authority.load(folder), Credentials.load(config.credentials)
+    credentials = Credentials.load(config.credentials).require(Act.ORDER)
+    signer = Authority.load(folder)
     if read_chain(credentials.run_path)[0] != signer.run:
         raise CredentialsError(f"{folder} and {credentials.folder} belong to different runs.")
     entry, signed = signer.revoke(name), Revocations(folder / RUN_FILE)
@@ -72,6 +75,11 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
     verb = "Revoked" if outcome.enforced else "Not every worker enforces the revocation of"
     click.echo(f"{verb} {entry.name}. Workers that have confirmed it: {len(outcome.confirmed)}.")
     click.echo(f"Members shut out: {', '.join(outcome.shut_out) or 'none'}.")
+    if is_instance(entry.name) and not signed.covers(pool := pool_of(entry.name)):
+        click.echo(
+            "That only retires this instance. Whoever has the pool's secret can start another. "
+            f"If the secret may be stolen, revoke {pool}."
+        )
     for silent, address in sorted(outcome.unconfirmed):
         click.echo(plain(f"{silent}, at {address}, has not confirmed it.").plain)
     for silent, address in sorted(outcome.lost):

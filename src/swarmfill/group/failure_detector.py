@@ -23,6 +23,9 @@ _FORGET_S = 8.0
 _REINCARNATIONS = 1 << 16
 """A process starts at a random incarnation and counts up, so one this near is its own."""
 
+OBSERVER = "#+observer"
+"""The driver ends an observer's address with this label. No name can spell it."""
+
 _NO_PEER_STATE, _NO_GOSSIP = PeerState(), Gossip()
 
 
@@ -122,6 +125,8 @@ class Peers:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self.table: dict[str, Peer] = {}
+        self._observers: dict[str, Peer] = {}
+        """They are fed and answered. Nothing else reads what they say, so it decides nothing."""
         self._watched: dict[str, None] = {}
         self.returned_at = -math.inf
         """When a silent peer was last heard again, as happens when a partition heals."""
@@ -129,10 +134,19 @@ class Peers:
         """When that peer had last been heard before."""
 
     def at(self, address: str) -> Peer:
-        peer = self.table.get(address)
+        peer = self.find(address)
         if peer is None:
-            peer = self.table[address] = Peer(address, self._clock.now)
+            peer = self._table_of(address)[address] = Peer(address, self._clock.now)
         return peer
+
+    def find(self, address: str) -> Peer | None:
+        return self._table_of(address).get(address)
+
+    def with_observers(self) -> list[Peer]:
+        return [*self.table.values(), *self._observers.values()]
+
+    def _table_of(self, address: str) -> dict[str, Peer]:
+        return self._observers if address.endswith(OBSERVER) else self.table
 
     def expect(self, member: Member) -> None:
         """What is known of an earlier worker at a new member's address is not held against it."""
@@ -234,7 +248,7 @@ class Peers:
         TCP backs off for a long time across a cut, so a silent link is replaced by a new one.
         """
         now, dropped = self._clock.now, []
-        for peer in list(self.table.values()):
+        for peer in self.with_observers():
             if self.hears(peer):
                 peer.dialled_at = peer.used_at = now
                 peer.redial_s = _REDIAL_S
@@ -242,7 +256,7 @@ class Peers:
                 peer.state, peer.gossip, peer.deaf_since = _NO_PEER_STATE, _NO_GOSSIP, None
                 peer.refused = False
                 if now - peer.used_at > _FORGET_S:
-                    dropped.append(self.table.pop(peer.address).address)
+                    dropped.append(self._table_of(peer.address).pop(peer.address).address)
             else:
                 peer.used_at = now
                 if now - max(peer.dialled_at, peer.watched_since) > peer.redial_s:

@@ -6,25 +6,28 @@ import contextlib
 import logging
 import os
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from swarmfill.errors import CredentialsError
-from swarmfill.net import files
-from swarmfill.net.credentials import (
-    CERTIFICATE_FILE,
-    KEY_FILE,
-    RUN_FILE,
-    require_private,
-)
+from swarmfill.net import files, signing
+from swarmfill.net.credentials import CERTIFICATE_FILE, KEY_FILE, RUN_FILE
+from swarmfill.net.instances import POOL_FILE, POOL_KEY_FILE
 from swarmfill.net.revocation import Revocation
-from swarmfill.net.signatures import ALGORITHM, Subject, read_chain, signed_by, statement
+from swarmfill.net.signatures import (
+    ALGORITHM,
+    Subject,
+    read_chain,
+    signed_by,
+    split_instance,
+    statement,
+)
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +39,10 @@ SIGNED_FOLDER = "signed"
 
 RUN_DAYS = 3650
 SIGNED_DAYS = 365
-_CLOCK_SKEW = timedelta(days=1)
 _ONE_KEY = (
     "Whoever has that key could use the new name too, even after a revocation. "
     "Make the request in a new folder."
 )
-_PEM = serialization.Encoding.PEM
 
 
 @dataclass(frozen=True)
@@ -65,8 +66,10 @@ class Authority:
         unit = f"Swarmfill run {os.urandom(8).hex()}"
         name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, unit)])
         until = datetime.now(UTC) + timedelta(days=days)
-        run = _draft(name, name, key.public_key(), key, until, depth=1).sign(key, hashes.SHA256())
-        files.write(folder / RUN_FILE, run.public_bytes(_PEM))
+        run = signing.draft(name, name, key.public_key(), key, until, depth=1).sign(
+            key, hashes.SHA256()
+        )
+        files.write(folder / RUN_FILE, run.public_bytes(signing.PEM))
         return cls(run, run, key, folder)
 
     @classmethod
@@ -80,23 +83,23 @@ class Authority:
         authority = cls(
             read_chain(folder / RUN_FILE)[0],
             read_chain(folder / own)[0],
-            _read_key(folder / key_file),
+            signing.read_key(folder / key_file),
             folder,
         )
         if authority.certificate.public_key() != authority.key.public_key():
             raise CredentialsError(f"{folder / key_file} is not the key of {own} beside it.")
         return authority
 
-    def issue(self, folder: Path, name: str, days: float = SIGNED_DAYS) -> Subject:
-        """Makes a whole folder, key and all, for a worker or (`lab/`) a lab."""
-        subject = self.adopt(Subject.parse(name))
+    def issue(self, folder: Path, name: str | Subject, days: float = SIGNED_DAYS) -> Subject:
+        """Makes a whole folder, key and all, for a worker, a pool or (`lab/`) a lab."""
+        subject = self.adopt(_subject(name))
         self.check_unexpired()
         _claim(folder)
         key = _new_key(folder / _file_names(subject)[1])
         install(folder, self._certify(subject, key.public_key(), days))
         return subject
 
-    def sign(self, request_path: Path, name: str, days: float = SIGNED_DAYS) -> bytes:
+    def sign(self, request_path: Path, name: str | Subject, days: float = SIGNED_DAYS) -> bytes:
         """Answers a request, if it asks for the name that the signer expects."""
         try:
             request = x509.load_pem_x509_csr(request_path.read_bytes())
@@ -105,14 +108,23 @@ class Authority:
         key = request.public_key()
         if not isinstance(key, ec.EllipticCurvePublicKey) or not request.is_signature_valid:
             raise CredentialsError(f"{request_path} was altered, or its key is not ECDSA.")
-        subject, asked = self.adopt(Subject.parse(name)), self.adopt(Subject.of(request.subject))
+        subject, asked = self.adopt(_subject(name)), self.adopt(Subject.of(request.subject))
         if subject != asked:
-            raise CredentialsError(f"{request_path} asks for {asked}, not {subject}.")
+            hint = " Give the same --pool and --role as it did." * (str(subject) == str(asked))
+            raise CredentialsError(
+                f"{request_path} asks for {asked.title}, not {subject.title}.{hint}"
+            )
         for earlier in self.signed():
-            if earlier.public_key() == key and (other := Subject.of(earlier.subject)) != subject:
+            other = Subject.of(earlier.subject)
+            if str(other) == str(subject) and other != subject:
+                raise CredentialsError(
+                    f"This authority has signed for {other.title}, and a renewal cannot make that "
+                    f"{subject.title}. Choose another name."
+                )
+            if earlier.public_key() == key and other != subject:
                 raise CredentialsError(f"{request_path} has the key of {other}. {_ONE_KEY}")
         self.check_unexpired()
-        return _bundle(self._certify(subject, key, days))
+        return signing.bundle(self._certify(subject, key, days))
 
     def signed(self) -> list[x509.Certificate]:
         """The certificates that it has signed, as far as its folder has a record of them."""
@@ -123,9 +135,10 @@ class Authority:
         return found
 
     def revoke(self, name: str) -> Revocation:
-        subject = str(self.adopt(Subject.parse(name)))
+        owner, rest = split_instance(name)
+        subject = f"{self.adopt(owner)}{rest}"
         signature = self.key.sign(statement(self.run, subject), ALGORITHM)
-        signer = self.certificate.public_bytes(_PEM).decode() if self.lab else ""
+        signer = self.certificate.public_bytes(signing.PEM).decode() if self.lab else ""
         return Revocation(subject, signature, signer)
 
     def adopt(self, subject: Subject) -> Subject:
@@ -136,7 +149,7 @@ class Authority:
             raise CredentialsError(
                 f"The authority of {self.lab}/ speaks only for its own workers, not for {subject}."
             )
-        return Subject(self.lab, subject.worker)
+        return replace(subject, lab=self.lab)
 
     def check_unexpired(self) -> None:
         if (until := self.certificate.not_valid_after_utc) < datetime.now(UTC):
@@ -148,7 +161,7 @@ class Authority:
         """The chain up to the run. Nothing outlives its signer, so one date tells the expiry."""
         until = min(datetime.now(UTC) + timedelta(days=days), self.certificate.not_valid_after_utc)
         name, depth = subject.x509_name(), None if subject.worker else 0
-        draft = _draft(name, self.certificate.subject, key, self.key, until, depth)
+        draft = signing.draft(name, self.certificate.subject, key, self.key, until, depth)
         if not subject.worker:
             only_its_own = x509.NameConstraints([x509.DirectoryName(name)], None)
             draft = draft.add_extension(only_its_own, critical=True)
@@ -160,14 +173,18 @@ class Authority:
         path = self.folder / SIGNED_FOLDER / f"{certificate.serial_number:x}.pem"
         try:
             path.parent.mkdir(exist_ok=True)
-            files.write(path, _bundle([certificate]))
+            files.write(path, signing.bundle([certificate]))
         except OSError as error:  # As on a mounted secret, which must still be able to sign.
             log.warning("Cannot record this certificate in %s: %s.", path.parent, error.strerror)
 
 
-def request(folder: Path, name: str) -> Path:
+def request(folder: Path, name: str | Subject) -> Path:
     """Writes a request to be signed elsewhere. It makes a key only if the folder has none."""
-    subject = Subject.parse(name)
+    subject = _subject(name)
+    if not subject.unit and (
+        owner := _owner(folder / POOL_FILE) or _owner(folder / CERTIFICATE_FILE)
+    ):
+        subject = replace(subject, is_pool=owner.is_pool, observes=owner.observes)  # A renewal.
     certificate_path, key_path = (folder / each for each in _file_names(subject))
     if not key_path.exists():
         _claim(folder)
@@ -175,8 +192,8 @@ def request(folder: Path, name: str) -> Path:
     elif (owner := _owner(certificate_path)) and str(subject) not in (str(owner), owner.worker):
         raise CredentialsError(f"{key_path} is the key of {owner}. {_ONE_KEY}")
     draft = x509.CertificateSigningRequestBuilder().subject_name(subject.x509_name())
-    signed = draft.sign(_read_key(key_path), hashes.SHA256())
-    files.write(folder / REQUEST_FILE, signed.public_bytes(_PEM))
+    signed = draft.sign(signing.read_key(key_path), hashes.SHA256())
+    files.write(folder / REQUEST_FILE, signed.public_bytes(signing.PEM))
     return folder / REQUEST_FILE
 
 
@@ -187,19 +204,21 @@ def install(folder: Path, chain: list[x509.Certificate]) -> Subject:
         raise CredentialsError("The file is not an answer from `swarmfill cert sign`.")
     subject = Subject.of(own[0].subject)
     certificate_path, key_path = (folder / name for name in _file_names(subject))
-    if not key_path.exists() or _read_key(key_path).public_key() != own[0].public_key():
+    if not key_path.exists() or signing.read_key(key_path).public_key() != own[0].public_key():
         raise CredentialsError(f"The certificate of {subject} is not for a key in {folder}.")
     if (folder / RUN_FILE).exists() and read_chain(folder / RUN_FILE)[0] != run:
         raise CredentialsError(f"The certificate is of another run than {folder / RUN_FILE}.")
     if (owner := _owner(certificate_path)) and owner != subject:
-        raise CredentialsError(f"{key_path} is the key of {owner}, not of {subject}. {_ONE_KEY}")
+        raise CredentialsError(
+            f"{key_path} is the key of {owner.title}, not of {subject.title}. {_ONE_KEY}"
+        )
     if certificate_path.exists() and (until := own[0].not_valid_after_utc) < datetime.now(UTC):
         raise CredentialsError(
             f"This certificate of {subject} expired on {until:%Y-%m-%d}, so the one in {folder} "
             "stays. Have a new one signed."
         )
-    files.write(folder / RUN_FILE, _bundle([run]))
-    files.write(certificate_path, _bundle(own))
+    files.write(folder / RUN_FILE, signing.bundle([run]))
+    files.write(certificate_path, signing.bundle(own))
     return subject
 
 
@@ -212,30 +231,13 @@ def throwaway_run(folder: Path, names: Iterable[str]) -> dict[str, Path]:
     return folders
 
 
-def _draft(
-    subject: x509.Name,
-    issuer: x509.Name,
-    key: ec.EllipticCurvePublicKey,
-    issuer_key: ec.EllipticCurvePrivateKey,
-    until: datetime,
-    depth: int | None,
-) -> x509.CertificateBuilder:
-    """`depth` is how many authorities may stand below this one, and None for a worker."""
-    since = min(datetime.now(UTC), until) - _CLOCK_SKEW
-    signer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
-    return (
-        x509.CertificateBuilder(issuer, subject, key, x509.random_serial_number(), since, until)
-        .add_extension(x509.BasicConstraints(depth is not None, depth), critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
-        .add_extension(signer_id, critical=False)
-    )
-
-
-def _bundle(chain: list[x509.Certificate]) -> bytes:
-    return b"".join(certificate.public_bytes(_PEM) for certificate in chain)
+def _subject(name: str | Subject) -> Subject:
+    return Subject.parse(name) if isinstance(name, str) else name
 
 
 def _file_names(subject: Subject) -> tuple[str, str]:
+    if subject.is_pool:
+        return POOL_FILE, POOL_KEY_FILE
     return (CERTIFICATE_FILE, KEY_FILE) if subject.worker else (LAB_FILE, LAB_KEY_FILE)
 
 
@@ -247,25 +249,13 @@ def _owner(certificate_path: Path) -> Subject | None:
 
 
 def _claim(folder: Path) -> None:
-    for name in (RUN_KEY_FILE, LAB_KEY_FILE, KEY_FILE):
+    for name in (RUN_KEY_FILE, LAB_KEY_FILE, KEY_FILE, POOL_KEY_FILE):
         if (folder / name).exists():
             raise CredentialsError(f"{folder / name} exists already. Choose another folder.")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
 
 
 def _new_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    key = ec.generate_private_key(ec.SECP256R1())
-    pem = key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    key, pem = signing.new_key()
     files.write(path, pem, mode=0o600)
-    return key
-
-
-def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    require_private(path)
-    try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
-    except (ValueError, TypeError):
-        key = None
-    if not isinstance(key, ec.EllipticCurvePrivateKey):
-        raise CredentialsError(f"{path} is not an unencrypted ECDSA key in PEM.")
     return key

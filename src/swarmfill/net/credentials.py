@@ -13,11 +13,24 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 from swarmfill import _native, shortage
 from swarmfill.errors import CredentialsError
-from swarmfill.net.name_rules import LAB_NAME, WORKER_NAME
+from swarmfill.net import instances, roles
+from swarmfill.net.files import require_private
+from swarmfill.net.instances import POOL_FILE, POOL_KEY_FILE, Instance
+from swarmfill.net.name_rules import (
+    INSTANCE_ID,
+    INSTANCE_MARK,
+    LAB_NAME,
+    OBSERVER,
+    OBSERVER_POOL,
+    POOL,
+    WORKER_NAME,
+)
 from swarmfill.net.revocation import Revocations, Revoked
+from swarmfill.net.roles import Act, Role
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +42,13 @@ CERTIFICATE_FILE = "worker.pem"
 KEY_FILE = "worker.key"
 
 NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
-_SUBJECT = re.compile(f"(?:O=({LAB_NAME.pattern}),)?CN=({WORKER_NAME.pattern})", re.ASCII)
+_SUBJECT = re.compile(
+    f"(?:O=(?P<lab>{LAB_NAME.pattern}),)?(?:"
+    f"(?P<observer>OU={OBSERVER},)?CN=(?P<worker>{WORKER_NAME.pattern})|"
+    f"OU=(?:{POOL}|(?P<observers>{OBSERVER_POOL})),"
+    f"CN=(?P<pool>{LAB_NAME.pattern}),CN=(?P<id>{INSTANCE_ID.pattern}))",
+    re.ASCII,
+)
 
 
 @dataclass(frozen=True)
@@ -37,11 +56,13 @@ class Identity:
     """What a verified certificate says."""
 
     name: str
-    """`lab/worker`, or just `worker` if the run's authority signed it."""
+    """`lab/worker`, or just `worker` if the run's authority signed it. `pool+id` may stand for
+    `worker`."""
     lab: str
     """Empty if the run's authority signed it."""
     serial: bytes
     expires_at_s: float
+    role: Role
 
     @property
     def expiry(self) -> str:
@@ -51,18 +72,28 @@ class Identity:
 class Credentials:
     """What shows this worker's certificate in a handshake, and accepts only this run's."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder
-        self.run_path = folder / RUN_FILE
-        self.certificate_path = folder / CERTIFICATE_FILE
-        self.key_path = folder / KEY_FILE
+    def __init__(self, folder: Path, instance: Instance | None = None, is_own: bool = False):
+        self.folder, self.run_path = folder, folder / RUN_FILE
+        self.is_pool = (folder / POOL_KEY_FILE).exists() or (folder / POOL_FILE).exists()
+        self.certificate_path = folder / (POOL_FILE if self.is_pool else CERTIFICATE_FILE)
+        self.key_path = folder / (POOL_KEY_FILE if self.is_pool else KEY_FILE)
         self._check_files()
         self._installed = self._refused = self.certificate_path.read_bytes()
+        self.instance_id = instances.next_id(folder, is_own) if self.is_pool else ""
+        if instance:
+            self.instance, self.instance_id = instance, instance.id
+            self._installed = instance.pool_pem
         self.run_pem = self.run_path.read_bytes()
         """The authority that is trusted for life, whatever is later put in the folder."""
         self.watchers = 0
         """The listeners that read the folder for everybody, off their event loops."""
         self.revocations = Revocations(self.run_path, self.run_pem)
+
+    @functools.cached_property
+    def instance(self) -> Instance | None:
+        """What a pool's secret has signed for this worker."""
+        with _reading(self.folder):
+            return instances.make(self.folder, self.instance_id) if self.is_pool else None
 
     @functools.cached_property
     def trust(self) -> _native.Trust:
@@ -77,6 +108,11 @@ class Credentials:
         """It never changes, so a process that is told it can set it, and save the handshake."""
         return self.identity.name
 
+    @functools.cached_property
+    def role(self) -> Role:
+        """Likewise."""
+        return self.identity.role
+
     @property
     def lab(self) -> str:
         return self.identity.lab
@@ -89,10 +125,25 @@ class Credentials:
         return credentials
 
     @classmethod
-    def read(cls, folder: Path | str) -> Credentials:
-        """Enough to start dialling. The files are parsed and judged when they are first needed."""
+    def read(
+        cls, folder: Path | str, instance: Instance | None = None, is_own: bool = False
+    ) -> Credentials:
+        """Enough to start dialling. The files are parsed and judged when they are first needed.
+
+        From a pool, all get one name until a worker has taken it as its own. Its sidecar gives the
+        `instance`.
+        """
         with _reading(folder):
-            return shortage.patiently(lambda: cls(Path(folder).expanduser().absolute()))
+            path = Path(folder).expanduser().absolute()
+            return shortage.patiently(lambda: cls(path, instance, is_own))
+
+    def is_same(self, other: Credentials) -> bool:
+        """Whether links that were made with those will do for these."""
+        return (self.run_pem, self.instance_id) == (other.run_pem, other.instance_id)
+
+    def require(self, act: Act) -> Self:
+        roles.require(self.role, self.name, act)
+        return self
 
     def renew(self) -> None:
         """Shows a certificate that has been installed since, on the connections made from now on.
@@ -108,9 +159,12 @@ class Credentials:
         if installed == self._installed:
             return
         try:
-            new = Credentials.load(self.folder)
+            new = Credentials.read(self.folder)
+            new.instance_id = self.instance_id or new.instance_id
             if new.name != self.name:
                 raise CredentialsError(f"It names {new.name}, and not {self.name}.")
+            if new.identity.role is not self.role:
+                raise CredentialsError("It has another role, which takes a restart.")
             try:
                 self._greet_self(trust := new._trusting(self.run_pem))
             except CredentialsError:
@@ -121,7 +175,7 @@ class Credentials:
             self._refused = installed
             return
         self._installed = installed
-        self.trust, self.identity = trust, new.identity
+        self.trust, self.identity, self.instance = trust, new.identity, new.instance
         log.info("%s has a new certificate, until %s.", self.name, new.identity.expiry)
 
     def refresh(self) -> None:
@@ -150,7 +204,7 @@ class Credentials:
             if not path.is_file():
                 raise CredentialsError(
                     f"There is no {path.name} in {self.folder}. Credentials are a folder "
-                    f"with {RUN_FILE}, {CERTIFICATE_FILE} and {KEY_FILE}: "
+                    f"with {RUN_FILE}, {self.certificate_path.name} and {self.key_path.name}: "
                     "see `swarmfill cert issue --help`."
                 )
         require_private(self.key_path)
@@ -158,7 +212,10 @@ class Credentials:
     def _trusting(self, run_pem: bytes) -> _native.Trust:
         def parse() -> _native.Trust:
             shortage.require_addresses(_CONTEXT_BYTES)
-            own = self.certificate_path.read_bytes(), self.key_path.read_bytes()
+            if instance := self.instance:
+                own = instance.chain, instance.key
+            else:
+                own = self.certificate_path.read_bytes(), self.key_path.read_bytes()
             try:
                 return _native.Trust(run_pem, *own)
             except _native.TlsError as error:
@@ -194,14 +251,6 @@ class Credentials:
         return client
 
 
-def require_private(key_path: Path) -> None:
-    """Its group may read it, which is how a service is given a key that it does not own."""
-    if key_path.stat().st_mode & 0o027:
-        raise CredentialsError(
-            f"The key {key_path} is open to other users. Make it private with `chmod 600`."
-        )
-
-
 @contextlib.contextmanager
 def _reading(folder: Path | str) -> Iterator[None]:
     try:
@@ -213,8 +262,11 @@ def _reading(folder: Path | str) -> Iterator[None]:
 
 
 def _identity(subject: str, serial: bytes, expires_at_s: float) -> Identity:
-    """A lab's authority is constrained to subjects that begin with its own name."""
-    if not (parts := _SUBJECT.fullmatch(subject)):
+    """A lab's authority and a pool are constrained to subjects that begin with their own."""
+    if not (match := _SUBJECT.fullmatch(subject)):
         raise CredentialsError("The certificate does not name a worker.")
-    lab, worker = parts.groups("")
-    return Identity(f"{lab}/{worker}" if lab else worker, lab, serial, expires_at_s)
+    lab, worker = match["lab"] or "", match["worker"]
+    role = Role.WORKER if worker else Role.INSTANCE
+    role = Role.OBSERVER if match["observer"] or match["observers"] else role
+    worker = worker or f"{match['pool']}{INSTANCE_MARK}{match['id']}"
+    return Identity(f"{lab}/{worker}" if lab else worker, lab, serial, expires_at_s, role)

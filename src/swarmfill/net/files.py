@@ -1,4 +1,4 @@
-"""Files that are replaced whole or not at all."""
+"""Files that are replaced whole or not at all, and keys that must be private."""
 
 from __future__ import annotations
 
@@ -8,7 +8,17 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from swarmfill.errors import CredentialsError
+
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+
+
+def require_private(key_path: Path) -> None:
+    """Its group may read it, which is how a service is given a key that it does not own."""
+    if key_path.stat().st_mode & 0o027:
+        raise CredentialsError(
+            f"The key {key_path} is open to other users. Make it private with `chmod 600`."
+        )
 
 
 def write(path: Path, data: bytes, mode: int = 0o644) -> None:

@@ -19,6 +19,7 @@ import msgspec
 from swarmfill import shortage
 from swarmfill.errors import CredentialsError
 from swarmfill.net import files, frames
+from swarmfill.net.name_rules import is_instance, pool_of
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +29,7 @@ MAX_ENTRIES = 10_000
 
 class Revocation(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
-    """A worker's full name, or `lab/` for a lab and all of its workers."""
+    """A worker's full name, a pool's for all of its instances, or `lab/` for a whole lab."""
     signature: bytes
     signer: str = ""
     """The certificate of the lab that signed, in PEM. Empty for the run's authority."""
@@ -47,6 +48,13 @@ class Revoked(CredentialsError):
         self.name, self.entry = name, entry
 
     def __str__(self) -> str:
+        if is_instance(self.entry.name):
+            return f"The instance {self.name} has been revoked. A new start is a new instance."
+        if self.entry.name == pool_of(self.name) != self.name:
+            return (
+                f"The pool of {self.name} has been revoked. "
+                "Ask the run's operator for one under a new name."
+            )
         return (
             f"The certificate of {self.name} has been revoked. "
             "Ask the run's operator for one under a new name."
@@ -59,7 +67,7 @@ def covers(revoked: Container[str], name: str) -> bool:
 
 def _covering(revoked: Container[str], name: str) -> str | None:
     lab, slash, _ = name.partition("/")
-    return next((each for each in (name, lab + slash) if each in revoked), None)
+    return next((each for each in (name, pool_of(name), lab + slash) if each in revoked), None)
 
 
 def read(path: Path) -> list[Revocation]:

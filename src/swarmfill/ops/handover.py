@@ -97,7 +97,7 @@ async def keep_note(config: Config, name: str, group: GroupService) -> None:
             noted, run = now, Origin(view.run, view.descent)
             try:
                 await asyncio.to_thread(note_entered, folder, run, bool(view.handover))
-                if view.handover and config.handover_folder is not None:
+                if view.handover and notes.folder_of(config, name):
                     await asyncio.to_thread(enlist, folder, view)
             except (OSError, RuntimeError, SwarmfillError) as error:
                 log.warning("Cannot keep the note in %s current: %s", folder, error)

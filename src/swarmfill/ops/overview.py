@@ -9,6 +9,7 @@ import msgspec
 
 from swarmfill.errors import CredentialsError
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Role
 from swarmfill.ops.report import Join, Learning, Report, lab_of
 from swarmfill.ops.wire import AskReports, AskStatus, Reports, Status, ask_all, ask_first
 
@@ -153,4 +154,5 @@ def _combined(workers: Sequence[Learning]) -> Learning:
 
 async def announce_checkpoint(run: bytes, donors: Sequence[str], credentials: Credentials) -> None:
     """Their metrics then give the time of the run's last checkpoint."""
-    await ask_all(donors, credentials, AskReports(saved_run=run.hex()), Reports, _REPORT_S)
+    if credentials.role is not Role.OBSERVER:  # Its file is not one that the run could restore.
+        await ask_all(donors, credentials, AskReports(saved_run=run.hex()), Reports, _REPORT_S)

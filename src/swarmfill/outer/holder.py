@@ -16,6 +16,7 @@ from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError, WorkerClosed
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Role
 from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.progress import Progress
 from swarmfill.start import calls, rules
@@ -42,6 +43,8 @@ class Holder:
         """`on_handover` runs on that thread, and may `save` the step at which the run has ended."""
         self._progress, self._on_handover = Progress(), on_handover
         self._failure: BaseException | None = None
+        if Credentials.load(config.credentials).role is Role.OBSERVER:
+            config = dataclasses.replace(config, stable=False, handover_folder=None)
         copies: list[Location] = []
         means = Means(restore=lambda path, _: copies.append(path))
         calls.enter(config, calls.Ways(means, functools.partial(self._enter, copies)))

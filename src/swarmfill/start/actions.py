@@ -26,6 +26,8 @@ class Start:
     """Of that run, unless it is from a state of the program's choosing."""
     seen: Sequence[Dated] = ()
     """What the program gives up by such a choice."""
+    only_holds: bool = False
+    """It has no trainer."""
 
     def descent_from(self, ancestor: Ancestor | None) -> Descent:
         if not ancestor:

@@ -130,7 +130,7 @@ def _join(facts: Facts, members: Sequence[str], warning: str = "") -> Join:
     note, loaded = facts.note, facts.loaded
     has_voted = bool(loaded and not loaded.load.choice)
     return Join(
-        start=Start(members, _calls_found(facts)),
+        start=Start(members, _calls_found(facts), only_holds=not facts.call.can_found),
         reuses=bool(has_voted and loaded and loaded.has_copy),
         trained=bool(has_voted and note and note.trained),
         spends=bool(members and note and not note.is_provisional),

@@ -26,6 +26,7 @@ from swarmfill.net import revocation
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
+from swarmfill.net.roles import Act
 from swarmfill.ops import looking, trust, wire
 from swarmfill.start import answering, notes, rules, threads
 from swarmfill.start.actions import (
@@ -83,7 +84,8 @@ class Runner:
 
     @functools.cached_property
     def credentials(self) -> Credentials:
-        return Credentials.load(self._config.credentials)
+        credentials = Credentials.load(self._config.credentials)
+        return credentials.require(Act.TRAIN if self._facts.call.can_found else Act.HOLD)
 
     def settle(self, misfit: Misfit | None = None) -> Join | Found:
         """The program's state is loaded on the caller's thread, with the port closed."""

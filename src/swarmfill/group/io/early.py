@@ -14,6 +14,7 @@ import msgspec
 from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.group.io import dialing
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.instances import Instance
 from swarmfill.net.link import WARM_S, Link
 
 _FILLER_BYTES = 256 << 10
@@ -54,9 +55,9 @@ class EarlyLinks:
         self._links: dict[str, Link] = {}
         self._warm: set[str] = set()
 
-    def open(self, neighbors: Iterable[str], folder: str) -> None:
+    def open(self, neighbors: Iterable[str], folder: str, instance: Instance | None = None) -> None:
         with contextlib.suppress(ConfigError):
-            dials = dialing.approach(neighbors, Credentials.read(folder))
+            dials = dialing.approach(neighbors, Credentials.read(folder, instance))
             self._tasks = [asyncio.create_task(self._await(*each)) for each in dials.items()]
 
     def take(self, neighbors: Iterable[str], credentials: Credentials) -> dict[str, Link]:

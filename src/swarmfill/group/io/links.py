@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import math
 import time
@@ -15,7 +16,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from swarmfill.errors import ConfigError, ProtocolError
-from swarmfill.group.failure_detector import is_one_process
+from swarmfill.group.failure_detector import OBSERVER, is_one_process
 from swarmfill.group.io import detours, dialing
 from swarmfill.group.io.connection import Connection
 from swarmfill.group.io.early import Early, holding
@@ -24,8 +25,9 @@ from swarmfill.group.log.records import Digest, Payload, Text
 from swarmfill.group.messages import Aside, Envelope, Message
 from swarmfill.group.node.status import Traffic
 from swarmfill.net import address as addresses
+from swarmfill.net import roles
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import HANDSHAKE_S, WARM_S, Link, TurnedAway, dial, report_failure
+from swarmfill.net.link import HANDSHAKE_S, WARM_S, Link, Service, TurnedAway, dial, report_failure
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +46,8 @@ _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
 _BULK_BYTES = 4 << 10
 """Heartbeats bring less than this between two surveys."""
 _REMEMBERED_REFUSALS = 1000
+_SERVICE = Service.GROUP.value
+_HOST_LETTERS = 200
 _NAMESAKE = "#namesake"
 """A second live process with one name and one address is known by that address and this label."""
 
@@ -105,6 +109,7 @@ class Links:
         self._waiting: dict[str, deque[tuple[Envelope, Payload]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._turned_away: deque[str] = deque(maxlen=_REMEMBERED_REFUSALS)
+        self._observers = itertools.count()
         self._closed = False
         self._kept_at = 0.0
         self.traffic = Traffic()
@@ -113,10 +118,10 @@ class Links:
 
     def send(self, address: str, envelope: Envelope, payload: Payload) -> None:
         """Best effort: the protocol repairs any loss."""
-        if self._closed:
+        if self._closed or not roles.may_send(self._credentials.role, _SERVICE, envelope):
             return
         self._follow_members()
-        if address.endswith(_NAMESAKE) and address not in self._open:
+        if address.endswith((_NAMESAKE, OBSERVER)) and address not in self._open:
             return  # A dial might reach the member instead.
         if isinstance(envelope.body, Aside):
             for connection in self._open.get(address, [])[:1]:
@@ -243,6 +248,10 @@ class Links:
             return
         if hello.meant not in ("", self._address):  # Its earlier links are none the worse.
             link.send(Hello(self._address, 0))
+            return
+        if link.peer.role is roles.Role.OBSERVER:  # Whatever it claims, it displaces nobody.
+            place = hello.address.partition("#")[0][:_HOST_LETTERS]
+            await self._serve(link, f"{place}#{next(self._observers)}{OBSERVER}", hello)
             return
         if holder := self._holder(hello.address, link.peer.name):
             log.warning(

@@ -178,7 +178,7 @@ class Heartbeats:
         peers = self._context.peers
         return [
             peer
-            for peer in peers.table.values()
+            for peer in peers.with_observers()
             if peer.watched_since is not None or (peer.state.watching and peers.hears(peer))
         ]
 

@@ -274,7 +274,7 @@ class Node:
     def heard(self, address: str, rtt_s: float, bulk: bool, now: float) -> None:
         """Bytes have arrived. A large update, which is `bulk`, may take longer than any timeout."""
         self.context.clock.advance(now)
-        if (peer := self.context.peers.table.get(address)) and not peer.foreign:
+        if (peer := self.context.peers.find(address)) and not peer.foreign:
             peer.rtt_s = min(rtt_s, 2.0)
             if bulk:
                 peer.note_bulk(self.context.clock.now)
@@ -480,7 +480,7 @@ class Node:
         context.root_report = context.stranded_at = None
         self._follower.finish_pull()
         self._follower = Follower(context, sources, self._large_bytes)
-        for peer in context.peers.table.values():
+        for peer in context.peers.with_observers():
             peer.meet("", 0, context.clock.now)
 
     def _reincarnate(self) -> None:
@@ -631,7 +631,7 @@ class Node:
         if follower.failure:
             self._lose_track(follower.failure, follower.refusal)
             return
-        fed = [p for p in context.peers.table.values() if p.state.feed and context.peers.hears(p)]
+        fed = [p for p in context.peers.with_observers() if p.state.feed and context.peers.hears(p)]
         feed_all(context, fed, replica.proposal)
         replica.warmer.learners(fed)
         needed_index = min([view.index, *(peer.state.index for peer in fed)])

@@ -37,11 +37,11 @@ class Preparation:
         with contextlib.ExitStack() as stack:
             self._sidecar = stack.enter_context(contextlib.closing(Launcher(config)))
             credentials = Credentials.load(config.credentials)
-            self._run_pem, dialer = credentials.run_pem, dialer_for(config, credentials)
+            self._credentials, dialer = credentials, dialer_for(config, credentials)
             self._dialer = stack.enter_context(contextlib.closing(dialer))
             self._reserve = stack.enter_context(contextlib.closing(Reserve()))
             dialer.warm(config.neighbors, self._reserve.fill)
-            self._sidecar.prepare(config)
+            self._sidecar.prepare(config, credentials)
             self._exit = stack.pop_all()
         with _lock:
             _waiting.append(self)
@@ -74,7 +74,7 @@ def take(config: Config, credentials: Credentials) -> tuple[Launcher, Dialer | N
     """What was prepared for this worker, or else new ones. The caller closes both."""
     for each in list(_waiting):
         if each._key == _key(config) and each._claim():
-            if not each._sidecar.failed and each._run_pem == credentials.run_pem:
+            if not each._sidecar.failed and each._credentials.is_same(credentials):
                 return each._sidecar, each._dialer
             each._exit.close()
     with contextlib.ExitStack() as stack:

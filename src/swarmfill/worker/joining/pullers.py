@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from swarmfill.config import Config
 from swarmfill.errors import JoinRefused
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Role
 from swarmfill.transfer import Puller, StateReader
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
@@ -65,7 +66,7 @@ class Pullers:
             shards=self._config.shards,
             discovery=self._config.discovery,
             state_reader=state_reader,
-            address=self._sidecar.address,
+            address=None if self._credentials.role is Role.OBSERVER else self._sidecar.address,
             dialer=dialer,
             trains=True,
             wall=self._wall,

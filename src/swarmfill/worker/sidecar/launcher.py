@@ -29,6 +29,7 @@ from swarmfill.inbox import Inbox
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, frames, loop, revocation
 from swarmfill.net.advertising import advertised, labelled
+from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import listen
 from swarmfill.worker import effects
 from swarmfill.worker.sidecar import lifeline, pipe
@@ -115,19 +116,21 @@ class Launcher:
         if self._failures:
             raise self._failures[0]
 
-    def prepare(self, config: Config) -> None:
-        self.tell(pipe.Prepare(os.fspath(config.credentials), tuple(config.neighbors)))
+    def prepare(self, config: Config, credentials: Credentials) -> None:
+        folder = os.fspath(config.credentials)
+        self.tell(pipe.Prepare(folder, tuple(config.neighbors), credentials.instance))
 
-    def start(self, config: Config, name: str, unit: str) -> None:
+    def start(self, config: Config, credentials: Credentials, unit: str) -> None:
         """Until it has its settings, the sidecar does nothing, and its port refuses callers."""
         with self._port:
             listen(self._port, config.listen)
         if not config.advertise and addresses.parse(config.listen)[0] in addresses.WILDCARDS:
-            self.address = labelled(self.address, name)
+            self.address = labelled(self.address, credentials.name)
         level = logging.getLogger("swarmfill").getEffectiveLevel()
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         revoked, patience_s = tuple(revocation.restored), shortage.PATIENCE_S
-        self.tell(pipe.Start(settings, name, unit, self.address, level, revoked, patience_s))
+        who = credentials.name, credentials.role, credentials.instance
+        self.tell(pipe.Start(settings, *who, unit, self.address, level, revoked, patience_s))
 
     def tell(self, message: events.Event) -> None:
         """From any thread. If the sidecar is dead, the next `receive` says so."""

@@ -15,7 +15,9 @@ import msgspec
 from swarmfill import shortage
 from swarmfill.group import events
 from swarmfill.net import forks, frames, tcp
+from swarmfill.net.instances import Instance
 from swarmfill.net.revocation import Revocation
+from swarmfill.net.roles import Role
 from swarmfill.ops.report import Join, Meters
 
 if TYPE_CHECKING:
@@ -28,11 +30,14 @@ class Prepare(events.Event, frozen=True):
 
     credentials: str
     neighbors: tuple[str, ...]
+    instance: Instance | None
 
 
 class Start(events.Event, frozen=True):
     config: dict[str, Any]
     name: str
+    role: Role
+    instance: Instance | None
     unit: str
     address: str
     log_level: int

@@ -71,14 +71,14 @@ async def _serve(
 ) -> None:
     early, exactly = EarlyLinks(), commands.makefile("rb", 1)  # It must not read ahead.
     while isinstance(start := await _await_command(exactly, trainer_pid), pipe.Prepare):
-        early.open(start.neighbors, start.credentials)
+        early.open(start.neighbors, start.credentials, start.instance)
     if not start:
         return
     _, trainer = await asyncio.get_running_loop().create_unix_connection(Channel, sock=notices)
     handlers = [_LogToTrainer(trainer)]
     logging.basicConfig(level=start.log_level, handlers=handlers, format="%(message)s")
-    credentials = Credentials.read(start.config["credentials"])
-    credentials.name = start.name
+    credentials = Credentials.read(start.config["credentials"], start.instance)
+    credentials.name, credentials.role = start.name, start.role
     loop = asyncio.get_running_loop()
     credentials.revocations.on_added = lambda entry: loop.call_soon_threadsafe(
         trainer.send, pipe.Revoked(entry)
