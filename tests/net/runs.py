@@ -7,6 +7,7 @@ import pytest
 
 from swarmfill import _native
 from swarmfill.net.authority import Authority
+from swarmfill.net.signatures import Subject
 
 
 class Run:
@@ -18,6 +19,10 @@ class Run:
     def lab(self, name):
         self.root.issue(self.folder / name, f"{name}/")
         return Authority.load(self.folder / name)
+
+    def special(self, signer, name, is_pool=False, observes=False, **options):
+        signer.issue(self.folder / name, Subject.parse(name, is_pool, observes), **options)
+        return self.folder / name
 
     def worker(self, signer, name, **options):
         signer.issue(self.folder / name, name, **options)

@@ -90,6 +90,11 @@ class Run:
         self._credentials = throwaway_run(folder, NAMES)
         self.addresses = {name: free_address() for name in NAMES}
 
+    def issue(self, name, *options):
+        self._credentials[name], self.addresses[name] = self.folder / name, free_address()
+        words = str(self._credentials[name]), f"--authority={self.folder}/authority", *options
+        assert not CliRunner().invoke(main, ["cert", "issue", name, *words]).exit_code
+
     def config(self, name, *via):
         neighbors = [self.addresses[each] for each in via]
         return swarmfill.Config(

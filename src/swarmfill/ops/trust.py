@@ -23,6 +23,8 @@ GRACE_S = 7 * 86400
 """For so long after its end, a certificate is accepted on the connections that are open."""
 _WARN_EVERY_S, _WARN_EXPIRED_EVERY_S = 3600.0, 300.0
 _MOST_ASKED = 8
+_SHOWN_S = 600.0
+"""A worker that lives shows its digest to somebody every few seconds. The rest must not add up."""
 _PATIENCE_S = 3.0
 _LOOK_EVERY_S = 0.5
 _EXPIRY_LOOK_S = 1.0
@@ -110,8 +112,9 @@ class Revoker:
     ) -> None:
         self._lost, self._address = lost, address
         self._credentials, self._members, self._learners = credentials, members, learners
-        self._holders: tuple[bytes, set[Place]] = b"", set()
-        """Who has shown this digest. It is all that tells of a worker that cannot be dialled."""
+        self._shown: tuple[bytes, dict[Place, float]] = b"", {}
+        """Who has lately shown this digest, and when. It is all that tells of a worker that cannot
+        be dialled."""
         self._list = credentials.revocations
         self._spreading = 0
 
@@ -160,11 +163,9 @@ class Revoker:
             if self._list.unknown(request.entries) and request.spread:
                 raise CredentialsError("its run has not signed all of these revocations.")
             entries, digest = tuple(self._list.entries), self._list.digest
-            if self._holders[0] != digest:
-                self._holders = digest, {(self._credentials.name, self._address)}
-            if same := request.digest == digest:
-                self._holders[1].add((asker, request.address))
-            news, holders = () if same else entries, {*self._holders[1]}
+            same = request.digest == digest
+            holders = self._holders(digest, [(asker, request.address)] * same)
+            news = () if same else entries
             learners = fed | {*self._learners()}
             if not request.spread:
                 lost = () if request.digest else self._lost()  # Only a command has use for them.
@@ -181,6 +182,12 @@ class Revoker:
         unreached = [at for at, error in errors.items() if not isinstance(error, CredentialsError)]
         known = _names(holders), (*learners,), (), (*holders,)
         return Shared(news, len(took) + 1, (*unreached,), *known)
+
+    def _holders(self, digest: bytes, shown: Iterable[Place]) -> set[Place]:
+        now, earlier = time.monotonic(), self._shown[1] if self._shown[0] == digest else {}
+        recent = {place: at for place, at in earlier.items() if now - at < _SHOWN_S}
+        self._shown = digest, recent | dict.fromkeys(shown, now)
+        return {(self._credentials.name, self._address), *self._shown[1]}
 
     async def _watch_own_name(self) -> None:
         name = self._credentials.name
