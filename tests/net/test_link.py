@@ -98,6 +98,25 @@ def test_silent_strangers_do_not_lock_members_out(keys, monkeypatch):
     uvloop.run(main())
 
 
+def test_callers_that_gave_up_in_the_queue_get_no_handshake(keys, monkeypatch):
+    greeted, secure = [], listening.secure
+
+    def counting(sock, *arguments, **options):
+        greeted.append(sock)
+        return secure(sock, *arguments, **options)
+
+    async def main():
+        async with echo_server(keys["a"]) as address:
+            for _ in range(50):  # The loop is held up meanwhile.
+                with socket.create_connection(address.split(":")) as sock:
+                    sock.sendall(Service.STATUS.value)
+            await assert_echoes(address, keys["b"])
+
+    monkeypatch.setattr(listening, "secure", counting)
+    uvloop.run(main())
+    assert len(greeted) == 1
+
+
 def test_a_port_in_use_is_named():
     with listening.bind("127.0.0.1:0") as taken, pytest.raises(ConfigError, match="in use"):
         listening.bind(f"127.0.0.1:{taken.getsockname()[1]}")

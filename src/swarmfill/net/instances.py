@@ -30,6 +30,7 @@ class Instance(msgspec.Struct, frozen=True):
 _lock = threading.Lock()
 _next_ids: dict[Path, str] = {}
 """By pool, the id of this process's next worker. It prepares and asks around under that name."""
+_last_made: dict[Path, Instance] = {}
 
 
 def next_id(folder: Path, is_taken: bool) -> str:
@@ -47,8 +48,11 @@ def make(folder: Path, instance_id: str) -> Instance:
         from swarmfill.net import signing  # Slow to import, so a sidecar is given its instance.
 
         pool_pem = (folder / POOL_FILE).read_bytes()
-        paths = folder / POOL_FILE, folder / POOL_KEY_FILE
-        return Instance(instance_id, pool_pem, *signing.delegate(*paths, pool_pem, instance_id))
+        made, paths = _last_made.get(folder), (folder / POOL_FILE, folder / POOL_KEY_FILE)
+        if not made or (made.id, made.pool_pem) != (instance_id, pool_pem):
+            made = Instance(instance_id, pool_pem, *signing.delegate(*paths, pool_pem, instance_id))
+        _last_made[folder] = made
+        return made
 
     return shortage.patiently(sign)
 

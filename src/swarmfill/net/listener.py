@@ -32,7 +32,7 @@ MAX_STRANGERS = 512
 """Connections that have yet to authenticate. Beyond this the oldest is dropped."""
 _STRANGERS_SHARE = 4
 """Under a low limit on descriptors, they get one in this many."""
-_TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 32
+_TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 128
 """The most in one turn of the loop, which a step's messages wait for. A handshake takes a
 millisecond or several, and handing a stream to its thread takes a tenth of one."""
 _REFUSAL_S = 2.0
@@ -188,7 +188,9 @@ class Listener:
                 loop.call_later(1.0, self._resume)
                 return
             sock.setblocking(False)
-            if not self._hand_over_raw(sock):
+            if tcp.has_hung_up(sock):  # A long queue is mostly of callers that have given up.
+                sock.close()
+            elif not self._hand_over_raw(sock):
                 handshakes += 1
                 self.adopt(sock)
 

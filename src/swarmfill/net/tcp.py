@@ -13,6 +13,7 @@ import struct
 import sys
 import termios
 
+_STATE, _CLOSE, _CLOSE_WAIT = struct.Struct("=B"), 7, 8  # tcpi_state
 _RTT_US = struct.Struct("=68xI")  # tcpi_rtt, in Linux's struct tcp_info
 _LEAST_RTT_US = struct.Struct("=148xI")  # tcpi_min_rtt
 _TIMEOUTS = struct.Struct("=2xB")  # tcpi_retransmits
@@ -101,6 +102,11 @@ def _read(sock: socket.socket, option: int, size: int) -> bytes:
 
 def _info(sock: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
     return fields.unpack(_read(sock, socket.TCP_INFO, fields.size))
+
+
+def has_hung_up(sock: socket.socket) -> bool:
+    """Whether the peer has closed or reset the connection, even if bytes of its are unread."""
+    return _info(sock, _STATE)[0] in (_CLOSE, _CLOSE_WAIT)
 
 
 def rtt_s(sock: socket.socket) -> float:

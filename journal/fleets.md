@@ -1,0 +1,64 @@
+# Pools and observers
+
+## The problem
+
+Machines come 40 times a day, and each needed a certificate that somebody had issued for it. Replicas of one image refused
+each other, so a real fleet worked only with the lab's key on every machine. And any certificate, an evaluator's too, could end the run.
+
+## A pool is an end certificate that signs proxies
+
+Existing authorities allow no further level: the run's has a path length of 1, and a lab's of 0.
+
+| option | verdict |
+| --- | --- |
+| Make the pool an authority with a name constraint. | Every run would need a new root and new labs. As an authority under the run, it would also look like a lab to code that checks revocations. |
+| Share one certificate, and let each worker declare a suffix. | Instances would have no keys of their own, and the name would come from a message on each service, not from the handshake. |
+| A service that signs at boot. | It is a server to run, and a single point of failure. |
+| **Proxy certificates (RFC 3820).** | Chosen. An end certificate may sign one whose subject is its own with one name added. It does not count toward path lengths, and OpenSSL enforces the rule in the handshake. |
+
+A pool's subject is `O=lab, OU=pool, CN=spot`, and an instance adds `CN=` and 64 random bits. Only that shape is accepted for a proxy, so a
+worker or an observer cannot make one, and the pool's own certificate opens no link. X.509 ignores case and blanks where it compares the two
+subjects, so the pool `spot` could sign for `SPOT`, and escape its revocation. Pools' names are therefore lower case, as labs' are.
+The name is `lab/spot+id`. No earlier name can hold a `+`, so a revocation of `lab/spot` covers exactly these.
+
+## An instance lives in memory
+
+| option | verdict |
+| --- | --- |
+| Store the key beside the pool, or in a state folder. | The first start is the only one that a spot machine has, so it saves no time. A secret is often read-only or shared, and an image made after a trial run would copy the instance. |
+| Store only the id in `handover_folder`, so that a restart keeps its vote. | Machines that share the folder would need a lock to tell whose id is free, and a copied folder would vote twice. |
+| **A new instance at each start.** | Chosen. Nothing can be copied, and nothing is left behind. |
+
+The trainer signs with `cryptography`, and hands the result to its sidecar, which imports that only for a renewal. The import
+falls while the sidecar is starting, or into `prepare`. A join of a tiny state took a median of 160 ms with a worker's certificate and 171 ms
+from a pool, in seven tries each on busy cores, with ranges of 147 to 218 and 147 to 216.
+
+## An observer's rights are a list
+
+`net/roles.py` lists what an observer may send on each service, and `Link.receive` checks every message against it. A new message is
+closed to observers until somebody adds it. Nobody accepts an observer at the end that was dialled, so it answers no question and serves no byte.
+An instance has the opposite kind of list, of the five requests that are orders. It passes the group's own messages on like any member, and members are trusted.
+
+A list of messages was not enough, because an observer must send heartbeats to be fed. About 25 loops read every peer's heartbeat, for a
+later record, a root, a plan or a vacancy. A flag would have needed a clause in each. Instead the driver gives an observer's link an address that
+no worker can have, and the node keeps such peers in a second table, which only feeding and heartbeats read. That also stops an observer from
+displacing the link of a member whose address it claims. The price is that `status` does not list observers.
+
+## What 87b1b0e9 makes of them
+
+This was run once against a build of that commit, under an authority and a lab that it had made.
+
+| case | result |
+| --- | --- |
+| An instance calls its worker, or its tool calls an instance. | The handshake fails: "proxy certificates not allowed". |
+| An observer calls its worker, or its tool is given an observer's folder. | "The certificate does not name a worker." |
+| Its tool is given a pool's folder. | "There is no worker.pem". |
+| A revocation is signed with a pool's key. | It is refused. |
+| A worker's certificate, in either direction. | `status` works. |
+
+## What grows with instances that came and went
+
+300 workers of new names joined, paused, left and died in the simulator beside three stable members, for each of three kinds of sum. Every object of the
+three was then searched for the names of the departed. The most that any held was 51, all in lists with fixed limits, such as the 32 outcasts and the recent departures.
+By reading, the sampler and the screening drop a name when it departs, and no metric has a label for one. Only one table grew: a sidecar remembered
+for good who had shown it the current list of revocations, and sent those names in each answer. It now forgets them after ten minutes.
