@@ -70,9 +70,10 @@ def test_the_manuals_examples(site):
         return subprocess.check_output(["bash", "-ec", script], env=env, text=True)
 
     scripts = re.compile(r"```sh\n(.*?)```", re.S).findall
-    *certify, watch, renew, revoke = scripts(MANUAL)
+    *certify, watch, pool, observer, renew, revoke = scripts(MANUAL)
     [pull] = scripts(section("checkpoints.md", "Save"))
     assert "name     oslo/a1" in shell("".join(certify) + renew)
+    assert re.search("the pool oslo/spot.*the observer oslo/", shell(pool + observer), re.S)
     Authority.load(Path("run")).issue(Path("m"), "m")
     site.start("m", region="[red]\x1b[2J")
     output = shell(watch + pull + revoke)

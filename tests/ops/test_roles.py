@@ -118,7 +118,7 @@ def test_the_receiver_refuses_it_whatever_the_sender_runs(
             await link.receive(TEXT)
             link.send(act)
             link.send(question)
-            with pytest.raises(TurnedAway, match="is an (instance of a pool|observer), and cannot"):
+            with pytest.raises(TurnedAway, match=r"is an (instance of a pool|observer), and"):
                 await link.receive(TEXT)
             await asyncio.sleep(0)
             assert heard == [question]

@@ -220,12 +220,14 @@ def install(patch, loop, machines, dice):
         _machine.get().process.add_done_callback(lambda _: task.cancel())
 
     def credentials(name):
-        return SimpleNamespace(
+        own = SimpleNamespace(
             name=str(name),
             check=bool,
+            require=lambda _: own,
             identity=SimpleNamespace(expires_at_s=1e12),
             revocations=SimpleNamespace(entries=()),
         )
+        return own
 
     def wall_s():
         return _EPOCH_S + loop.time() + _machine.get().skew_s

@@ -39,6 +39,11 @@ class Loop(uvloop.Loop):
         except socket.gaierror:
             return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
 
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        """If a dial fails just as it is given up, nobody is left to collect its error."""
+        if not (isinstance(context.get("exception"), ConnectionError) and "future" in context):
+            super().call_exception_handler(context)
+
     def close(self) -> None:
         self._pool.shutdown(wait=False)
         super().close()
