@@ -13,6 +13,7 @@ from swarmfill.group.clock import Clock
 from swarmfill.group.io import service
 from swarmfill.group.io.turns import Turns
 from swarmfill.group.members.stragglers import TrainerWatch
+from swarmfill.group.messages import Envelope, Gossip, Heartbeat, PeerState
 from tests.group.rig import Group
 
 
@@ -50,6 +51,24 @@ def test_a_member_whose_sum_outlasts_every_timeout_is_waited_for(tmp_path, large
         assert {each.contributors for each in later} == {later[0].contributors}
         assert {tuple(np.unique(np.frombuffer(e.payload, np.float32))) for e in later} == {(14,)}
         assert not any(worker.got(events.Stalled) for worker in workers)
+
+    uvloop.run(main())
+
+
+def test_heartbeats_cost_no_more_in_a_large_step_than_in_a_small_one(tmp_path, large, monkeypatch):
+    """Each once took a thread's turn and a description of the group, which stopped a large one."""
+
+    async def main():
+        worker, *_ = await Group(tmp_path).found(1)
+        node, described = worker.service._node, []
+        monkeypatch.setattr(worker.service, "_poll_soon", lambda: None)
+        worker.service._turns.finish()
+        monkeypatch.setattr(Turns, "_start", lambda *_: pytest.fail("it went to the thread"))
+        monkeypatch.setattr(worker.service, "_describe", lambda: described.append(1))
+        for at in range(1, 100):
+            beat = Heartbeat(at, 0, PeerState(), Gossip())
+            worker.service.on_message("x:1", "x", Envelope(node.context.run, 1, beat), b"")
+        assert node.context.peers.table["x:1"].heartbeat_at == 99 and not described
 
     uvloop.run(main())
 

@@ -84,6 +84,31 @@ def test_an_aside_overtakes_a_payload_and_leaves_the_link_alone(play):
     play(story)
 
 
+def test_asides_for_a_peer_that_is_slow_to_shake_hands_share_one_connection(play, monkeypatch):
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got)
+        dialled, is_free, reach, bodies = [], asyncio.Event(), a.links._reach, []
+
+        async def slowly(address):
+            dialled.append(address)
+            await is_free.wait()
+            return await reach(address)
+
+        monkeypatch.setattr(a.links, "_reach", slowly)
+        b.on_message = lambda address, name, message, _: bodies.append(message.body.at)
+        for at in range(20):
+            a.links.send(b.address, Envelope(b"run", 1, Aside(at, (), None)), b"")
+            await asyncio.sleep(0)
+        is_free.set()
+        await until(lambda: 19 in bodies)
+        assert len(dialled) == 1
+        a.links.send(b.address, Envelope(b"run", 1, Aside(20, (), None)), b"")
+        await until(lambda: 20 in bodies)
+
+    play(story)
+
+
 def test_a_member_that_cannot_be_dialled_gets_its_aside_in_answer_to_its_own(play):
     async def story(a, b):
         b.links.send(a.address, numbered(0), b"")

@@ -107,6 +107,8 @@ class Links:
         self._counted: dict[object, tuple[int, int]] = {}
         """The bytes that each link or set of streams had sent and received at the last survey."""
         self._waiting: dict[str, deque[tuple[Envelope, Payload]]] = {}
+        self._errands: dict[str, Envelope] = {}
+        """The latest aside for each peer to which an errand is under way."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._turned_away: deque[str] = deque(maxlen=_REMEMBERED_REFUSALS)
         self._observers = itertools.count()
@@ -126,7 +128,9 @@ class Links:
         if isinstance(envelope.body, Aside):
             for connection in self._open.get(address, [])[:1]:
                 connection.aside = envelope
-            self._spawn(self._run_errand(address, envelope))
+            if address not in self._errands:
+                self._spawn(self._run_errands(address))
+            self._errands[address] = envelope
             return
         if "#" in address and address not in self._open:
             # Its owner may have left. A second link to the heir would displace the first.
@@ -353,15 +357,25 @@ class Links:
         names, unlabelled = self._receiver.advertisers(address), "#" not in address
         return await detours.reach(address, names, connect, inherited=unlabelled)
 
-    async def _run_errand(self, address: str, envelope: Envelope) -> None:
-        with (
-            contextlib.suppress(OSError, ConfigError, ProtocolError),
-            contextlib.closing(await self._reach(address)) as link,
-        ):
-            link.send(Errand(self._address, envelope))
-            # The peer hangs up first, or a reset could overtake the message.
-            async with asyncio.timeout(HANDSHAKE_S):
-                self._take_errand(link, (await link.receive(_ERRAND))[0])
+    async def _run_errands(self, address: str) -> None:
+        """One at a time, since the peer may be held up by too many handshakes and not by a payload.
+
+        An aside says all that the earlier ones did.
+        """
+        sent = None
+        try:
+            while sent is not self._errands[address]:
+                sent = self._errands[address]
+                with (
+                    contextlib.suppress(OSError, ConfigError, ProtocolError),
+                    contextlib.closing(await self._reach(address)) as link,
+                ):
+                    link.send(Errand(self._address, sent := self._errands[address]))
+                    # The peer hangs up first, or a reset could overtake the message.
+                    async with asyncio.timeout(HANDSHAKE_S):
+                        self._take_errand(link, (await link.receive(_ERRAND))[0])
+        finally:
+            del self._errands[address]
 
     def _take_errand(self, link: Link, errand: Errand) -> Connection | None:
         """Returns the link that it has overtaken. Without one, the errand is ignored."""

@@ -35,8 +35,13 @@ from swarmfill.group.messages import (
     Envelope,
     Examine,
     Fingerprints,
+    Heartbeat,
     Knock,
+    Knocked,
+    MembershipRequest,
     Moved,
+    Probe,
+    Probed,
     Send,
     Shipping,
 )
@@ -62,6 +67,8 @@ _TOUCHERS, _TOUCHED_BYTES = 4, 4 << 20
 _SHOWN = 8
 _LARGE_STEP_BYTES = 64 << 20
 """With less than this in a step, no call of the node takes long enough to be taken for silence."""
+_BRIEF = Heartbeat, Knocked, MembershipRequest, Probe, Probed
+"""Messages whose number grows with the group, and whose receipt touches no payload."""
 _LEAST_BUSY_S, _LEAST_BYTES_PER_S = 5.0, 50e6
 """A node that is slower than this is hung, and must fall silent so that the group drops it."""
 
@@ -126,6 +133,7 @@ class GroupService:
         """The last update, and every payload that has come since."""
         self._status = self._describe()
         """From before the call that is running, which so far has had no effect on anybody."""
+        self._status_of: tuple[View | None, float] = None, -math.inf
         self._numpy_asked = False
         listener.handle(Service.GROUP, self._links.accept)
         listener.handle_raw(Service.BULK, lambda sock: _native.accept_stream(sock.detach()))
@@ -296,6 +304,9 @@ class GroupService:
         if isinstance(message.body, Shipping):
             self._stripes().notified(message.run, name, message.body, self._links.rtt_s(address))
             return
+        if isinstance(message.body, _BRIEF):
+            self._turns.take(receive, received)
+            return
         self._step_bytes += len(payload)
         self._work(receive, received)
 
@@ -364,8 +375,11 @@ class GroupService:
             self._turns.take(self._keep_status)
         self._turns.take(call, then, lengthy)
 
-    def _keep_status(self, _now: float) -> None:
-        self._status = self._describe()
+    def _keep_status(self, now: float) -> None:
+        """It walks the group, so it is renewed only with the view, and once in a tick."""
+        view, kept_at = self._status_of
+        if view is not self._node.view or now - kept_at > TICK_S:
+            self._status, self._status_of = self._describe(), (self._node.view, now)
 
     def _describe(self) -> GroupStatus:
         self._node.context.clock.advance(time.monotonic())  # It may only just have woken.

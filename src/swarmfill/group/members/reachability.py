@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import itertools
 import math
+import random
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
@@ -27,6 +28,8 @@ _TURN_S = 0.3
 """The most time between two turns of so many knocks."""
 _RENEWERS = 8
 """So many undialable members of each region try all other undialable members."""
+_FEW, _SPACING_S = 16, 0.05
+"""Beyond so many workers that knock at a voter for one reason, they are on average so far apart."""
 _VERDICT_S, _TRIAL_S = 2.5, 4.0
 """Time for one knock to fail, and for two."""
 
@@ -64,11 +67,12 @@ class Knocker:
     def poll(self) -> None:
         context, view, now = self._context, self._context.view, self._context.clock.now
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
-        first_s = _FIRST_S if view.started else 0.0
         newcomers = self._newcomers()
         marked = dict.fromkeys((*self._near(), *self._marks_to_renew()))
         for name in view.members if context.voter else (*view.voters, *newcomers, *marked):
             if name != context.me.name and view.members[name] not in doors:
+                crowd = self._crowd() if name in view.voters and not context.voter else 0
+                first_s = _FIRST_S * view.started + self._spread_s(crowd)
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, undialable, healed_at = doors, {*view.undialable}, context.peers.returned_at
         reached = (m.name for m, door in doors.items() if door.reached and m.name in undialable)
@@ -89,6 +93,19 @@ class Knocker:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
         self._at_once = _AT_ONCE
+
+    def _crowd(self) -> int:
+        """How many are new to a voter with this worker: the other newcomers, or else everybody."""
+        view = self._context.view
+        new = {name for name in view.members if view.ranked.get(name, math.inf) > view.step}
+        return len(new if self._context.me.name in new else view.members)
+
+    def _spread_s(self, crowd: int) -> float:
+        """This worker's place in a crowd that knocks at the same few voters."""
+        context = self._context
+        if context.voter or crowd <= _FEW:
+            return 0.0
+        return random.Random(context.me.incarnation).uniform(0, (crowd - _FEW) * _SPACING_S)
 
     def _newcomers(self) -> list[str]:
         """The newcomers for an undialable member to try, since the voters may share their NAT."""
@@ -128,7 +145,8 @@ class Knocker:
         """Its link was replaced, perhaps because its address has lapsed."""
         for member, door in self._doors.items():
             if door.reached and member.address == address:
-                self._doors[member] = _Door(self._context.clock.now)
+                spread_s = self._spread_s(len(self._context.view.members))
+                self._doors[member] = _Door(self._context.clock.now + spread_s)
 
     def answered(self, member: Member, reached: bool | None, hops: int) -> Knocked | None:
         """What to tell the leader. `reached` is None if its host answered, and it did not."""
@@ -144,6 +162,8 @@ class Knocker:
                 return None
             return Knocked(member, True, hops, context.me.name)
         door.since = context.clock.now
+        if reached is None:  # It is overloaded, and every knock adds to that.
+            door.since += self._spread_s(len(context.view.members))
         if reached is None or (context.peers.returned_at >= door.knocked_at and not undialable):
             return None  # A pause, or a cut that has healed meanwhile.
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.

@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import functools
+
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
 from swarmfill.group.members.neighbors import Neighbors
+from swarmfill.group.members.vacancies import VacancyOrder
 from swarmfill.group.messages import (
     ANY_BYTES,
     MAX_NAMED_LEARNERS,
@@ -21,6 +24,22 @@ from swarmfill.group.paxos.acceptor import LogReplica
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
 _ANY_SIZE = 1 << 32
+
+
+class _Shared:
+    """What one poll tells many peers. Each item walks the group, so it is worked out only once."""
+
+    def __init__(self, context: Context, heartbeats: Heartbeats) -> None:
+        self._context, self._heartbeats = context, heartbeats
+        self.children, self.vacancies = context.children(), VacancyOrder(context)
+
+    @functools.cached_property
+    def passed_over(self) -> tuple[str, ...]:
+        return self._heartbeats.passed_over()
+
+    @functools.cached_property
+    def learners(self) -> tuple[str, ...]:
+        return self._context.learner_addresses()
 
 
 class Heartbeats:
@@ -87,6 +106,7 @@ class Heartbeats:
         reports_its_root = not context.ranked or bool(view.roots.parts)
         spread = replica.spread()
         told_spread = view.voters if office or not parent else (parent,)
+        shared, leader, lacks = _Shared(context, self), replica.leader, bool(replica.bare_offer)
         for peer in self._audience():
             name, is_up = peer.name, peer.address == up
             asked = probes.get(peer.address, ())
@@ -115,20 +135,20 @@ class Heartbeats:
                 bridges=bridges.offered_to(context, peer) if peer.state.seeks else (),
                 stalled=self.stalls.current.reason,
                 cause=self.stalls.current.cause,
-                root_report=context.root_report
-                if reports_its_root and name == replica.leader
-                else None,
+                root_report=context.root_report if reports_its_root and name == leader else None,
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
                 settled=attempts.settled and (is_up or peer.state.want),
                 spread=spread if is_up or peer.state.want or name in told_spread else NO_BALLOT,
-                lacks=replica.bare_offer is not None,
+                lacks=lacks,
                 call=office.roll.number if office and name in office.roll.called else 0,
                 present=peer.state.call,
             )
             if state != peer.told or now - peer.told_at >= HEARTBEAT_S:
-                self._send(peer, state, self._gossip(replica, peer, is_up, caught_up))
+                self._send(peer, state, self._gossip(replica, peer, shared, is_up, caught_up))
 
-    def _gossip(self, replica: LogReplica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
+    def _gossip(
+        self, replica: LogReplica, peer: Peer, shared: _Shared, is_up: bool, caught_up: bool
+    ) -> Gossip:
         context = self._context
         upward = is_up or peer.state.want
         costs = tuple(replica.survey.costs.values())
@@ -136,7 +156,7 @@ class Heartbeats:
         ready = int(caught_up)
         if context.ranked:
             ready = replica.round.ready() if upward else 0
-        below = (context.peer(child).gossip.link_times for child in context.children())
+        below = (context.peer(child).gossip.link_times for child in shared.children)
         watched = context.core if peer.name in context.view.voters else ()
         return Gossip(
             deaf=context.peers.deaf_to(peer),
@@ -152,7 +172,7 @@ class Heartbeats:
             frozen=self.stalls.frozen,
             survey=replica.survey.index if costs else -1,
             costs=costs,
-            turn=self._turn(peer) if replica.office else 0,
+            turn=shared.vacancies.turn(peer) if replica.office else 0,
             wanted_size=self._wanted_size(),
             tally=replica.round.attempts.tally(),
             taking=context.peers.is_sending(peer),
@@ -160,8 +180,8 @@ class Heartbeats:
             calling=bool(replica.office and replica.office.roll.overdue()),
             lab=context.lab,
             is_short=context.is_short,
-            passed_over=self.passed_over() if replica.office else (),
-            learners=context.learner_addresses() if peer.name in context.children() else (),
+            passed_over=shared.passed_over if replica.office else (),
+            learners=shared.learners if peer.name in shared.children else (),
             link_times=context.link_times.report(below) if upward else {},
         )
 
@@ -271,24 +291,6 @@ class Heartbeats:
 
         waiting = (name for name in context.view.standbys if context.view.members[name].wanted_size)
         return tuple(filter(is_out, waiting))[:MAX_NAMED_LEARNERS]
-
-    def ready_learners(self, wanted_size: int) -> int:
-        return sum(bool(peer.gossip.ready) for peer in self._rivals(wanted_size))
-
-    def _rivals(self, wanted_size: int) -> list[Peer]:
-        """The learners that would fill any vacancy which a standby with this setting sees."""
-        return [peer for peer in self._context.learners() if peer.gossip.wanted_size >= wanted_size]
-
-    def _turn(self, learner: Peer) -> int:
-        """Learners that have caught up come first, and then the longest known.
-
-        Stable standbys come after those that have, since those are often not meant to train.
-        """
-        context, wanted_size = self._context, learner.gossip.wanted_size
-        if context.is_member(learner):
-            return 0 if learner.name in context.view.ranked else self.ready_learners(wanted_size)
-        place = (not learner.gossip.ready, learner.met_at)
-        return sum((not p.gossip.ready, p.met_at) < place for p in self._rivals(wanted_size))
 
     def _informant(self, upstream: str | None, attached: bool, follower: Follower) -> Peer | None:
         context = self._context

@@ -31,6 +31,7 @@ from swarmfill.group.members import change_log, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
+from swarmfill.group.members.vacancies import VacancyOrder
 from swarmfill.group.messages import Disconnect, Envelope, Motion, Moved
 from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Heartbeats
@@ -670,7 +671,7 @@ class Node:
             self._requester.admitting = False
         waits = not context.member or (context.me.standby and not context.ranked)
         if waits and delivery.current and replica.office:
-            turn = self.heartbeats.ready_learners(context.me.wanted_size)
+            turn = VacancyOrder(context).ready(context.me.wanted_size)
             delivery.take_turn(turn, self.heartbeats.passed_over())
         elif waits and delivery.current and context.trusts(replica.leader):
             leader = context.peer(replica.leader)

@@ -1,0 +1,55 @@
+"""What a crowd asks of the few voters stays within bounds."""
+
+from collections import Counter
+
+import pytest
+
+from swarmfill.group.context import Context
+from swarmfill.group.node.machine import Node
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.network import Network
+from tests.lab.simulator.staging import group, take_steps, view
+
+CROWD = 60
+
+
+@pytest.fixture
+def world():
+    world = group("abc", source_bytes=1 << 30)
+    take_steps(world, 3)
+    world.fault("a crowd", "comes")
+    return world
+
+
+def let_in(world):
+    joiners = [world.join(Host(f"j{n}", "abc"[n % 3])) for n in range(CROWD)]
+    world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")
+
+
+def test_a_poll_walks_the_learners_only_a_few_times_however_many_they_are(world, monkeypatch):
+    walks, most, learners, poll = [], [], Context.learners, Node.poll
+
+    def counted(node, now):
+        walks.clear()
+        outputs = poll(node, now)
+        most.append(len(walks))
+        return outputs
+
+    monkeypatch.setattr(Context, "learners", lambda self: walks.append(1) or learners(self))
+    monkeypatch.setattr(Node, "poll", counted)
+    let_in(world)
+    assert 0 < max(most) < 8
+
+
+def test_a_crowd_knocks_at_a_voter_in_turn(world, monkeypatch):
+    knocks, knock = Counter(), Network.knock
+
+    def counted(network, source, address, *rest):
+        if address == "w0" and source.host.name not in view(world).voters:
+            knocks[int(2 * world.timeline.now)] += 1
+        knock(network, source, address, *rest)
+
+    monkeypatch.setattr(Network, "knock", counted)
+    let_in(world)
+    world.timeline.run(4)
+    assert knocks.total() > CROWD - 9 and max(knocks.values()) < 0.7 * CROWD
