@@ -78,6 +78,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
 | 3 | [A black hole, a machine that stops and goes, or a thin uplink slows every sync, unnamed](bad-link-slows-every-sum.md) | Open |
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
+| 3 | [A crowd that came during a large step stopped the run for good](crowd-swamps-the-voters.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
