@@ -9,28 +9,25 @@ first commit to its last. It fails if the workers that ended in good order hold 
 import argparse
 import collections
 import itertools
-import json
 import statistics
 import sys
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from benchmarks.fleet.records import Json, read
+
 CROWD_S = 2.0
 """Joins that were called within this time of each other are reported together."""
 
 
 class Life:
-    """The records of one worker, from its call of `found` or `join` until it ended or died."""
+    """The records of one worker, from its start until it ended or died."""
 
     def __init__(self, path: Path) -> None:
-        kinds = collections.defaultdict(list)
-        for line in path.read_text().split("\n")[:-1]:  # A kill may cut the last line short.
-            record = json.loads(line)
-            kinds[record["kind"]].append(record)
-        self.path, self.commits = path, kinds["commit"]
-        self.call, self.entry, self.end = (
-            next(iter(kinds[kind]), {}) for kind in ("call", "entry", "end")
+        kinds = read(path)
+        self.path, self.commits, self.syncs = path, kinds["commit"], kinds["sync"]
+        self.host, self.start, self.call, self.join, self.entry, self.end = (
+            next(iter(kinds[kind]), {})
+            for kind in ("host", "start", "call", "join", "entry", "end")
         )
 
     def between(self, from_s: float, until_s: float) -> list[Json]:
