@@ -46,6 +46,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 
 ### Where the time goes
 
+- [Where the main job's time goes](where-the-time-goes.md). On 160 uneven machines the pull was at its limit, while the trainers waited for the sums nine tenths of the time.
 - [Measuring what a join costs the group](lost-time.md). The cost is measured as the steps' time beyond the usual, shared among the joins under way.
 - [Why some joins were slow](slow-joins.md). Traces showed ten separate causes, most of them in the rate meter, the donors' limits and TCP.
 - [A join of 300 MB against its roofline](join-roofline.md). The links and their ramp allow a p95 of about 360 ms, and tuned hosts reached 500 to 540.
