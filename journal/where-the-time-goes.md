@@ -38,7 +38,7 @@ It is of 0.5.0 (87b1b0e9) with the fixes of its known losses, before any work on
 | ... work counts | 42 | **never** | | | 2; 7; **91%**, for one step | The run had stopped for good. |
 | **A step among 12,** of 2 syncs: typical | 0.41 | 0.73 | 0.75 | 0.76 | 44; 39; 17% | Nobody stands out. |
 | ... the slowest 1% | | 2.49 | 2.56 | 2.62 | | |
-| **A step among 30 to 158,** of 5 syncs, while waves of 30 join: typical | 0.93 | **6.7** | 7.3 | 9.3 | 34; 20; **46%**, for the last offer and for restarts | Newcomers and starved machines |
+| **A step among 30 to 158,** of 5 syncs, while waves of 30 join: typical | 0.93 | **6.7** | 7.1 | 8.3 | 34; 20; **46%**, for a few overloaded owners | Starved machines |
 | ... the slowest 1% | | 33.8 | 34.4 | 35.4 | | |
 | **A step among 160** afterwards, of 5 syncs: the only one in 50 s | 0.93 | **16.5** | 16.8 | 17.5 | 21; 20; **58%** | |
 
@@ -54,8 +54,9 @@ No fault was injected. We had planned slow links, a death and a cut, but the gro
 
 **The pull is at its limit, and the coordination is far from it.** Among 160, links carried 0.35 of 1.5 Gbit/s and one core of eight was busy, while the trainers waited for nine tenths of their time.
 
-1. **The group waits for its slowest member in every step.** In half of the steps the sum came within 1.3 s of the last offer, which was 2 to 12 s after the median one. In one, a starved newcomer offered 32 s late.
-2. **A backlog feeds itself.** From twelve members on, every step had the most syncs that it may, which are 2 s of training, and all but one took longer than that. With all offers in, some sums still took 4 to 18 s.
+1. **Sums start again just before they would end.** In one step of 37 s, the mean member sent twelve times what it had to, in about seven tries. In each, all sent for 2 s, and then most were idle for 3 or 4 s while a few members of one region sent at their full rate.
+   The wait for the last offer is the smaller part, at 1.7 s in a typical step. We first took it for the larger, because we had counted newcomers that enter in the middle of a step, and whom nobody awaits.
+2. **A backlog feeds itself.** From twelve members on, every step had the most syncs that it may, which are 2 s of training, and all but one took longer than that.
 3. **The leader blamed the wrong members.** It rested 18, all of one region and most with over 1.2 Gbit/s, and none of the five slowest.
 4. **Pulls take the syncs' room.** 122 joiners filled the uplinks of the 12 members, and training had stopped within 30 s.
 5. **A stalled group then keeps itself stalled.** Two minutes after the pulls had ended, the first twelve members' sidecars each used 65 to 100% of a core, and two that we counted had 1,500 and 2,200 connections. A quarter of their samples

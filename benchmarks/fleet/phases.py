@@ -168,7 +168,7 @@ def describe_syncs(lives: list[Life], from_s: float, until_s: float) -> Iterable
     """Times count from the median member's offer."""
     steps = collections.defaultdict(list)
     for life in lives:
-        for sync in life.syncs:
+        for sync in life.syncs[1:]:  # A newcomer enters its first step midway, and is not awaited.
             steps[sync["step"]].append(sync | {"host": life.host["name"]})
     rows, lasts = collections.defaultdict(list), collections.defaultdict(collections.Counter)
     sizes = []
