@@ -6,9 +6,9 @@ TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? n / 2 : 4)))
 # Without the lab's faults and their time limits, the tests can fill more of the machine.
 FAST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 5 ? n * 3 / 4 : 4)))
 SLOW_TESTS := tests/faults tests/known tests/torch/test_stand_in.py \
-	tests/torch/integrations tests/torch/ranks
+	tests/torch/connectors tests/torch/integrations tests/torch/ranks
 
-.PHONY: demo demo-torch demo-sharded test test-fast gpu lint sanitize bench bench-torch wheel clean
+.PHONY: demo demo-torch demo-sharded demo-titan test test-fast gpu lint sanitize bench bench-torch wheel clean
 
 demo: .venv/.installed
 	$(BIN)/swarmfill demo
@@ -20,7 +20,10 @@ demo-sharded: .venv/.torch
 	$(BIN)/python examples/sharded_demo.py
 	$(BIN)/python examples/sharded_demo.py --streaming
 
-test: .venv/.torch .venv/triton .venv/s3
+demo-titan: .venv/.torch .venv/triton .venv/titan
+	PYTHONPATH=$(CURDIR)/.venv/titan:$(CURDIR)/.venv/triton $(BIN)/python examples/titan_demo.py
+
+test: .venv/.torch .venv/triton .venv/titan .venv/s3
 	$(BIN)/pytest -q -n $(TEST_JOBS) --dist worksteal
 
 # It leaves out the lab's faults, the open bugs, and the tests that start ranks or a training tool.
@@ -89,6 +92,14 @@ clean:
 # For its interpreter. Where PyTorch can find it, every program that makes an optimizer imports it.
 .venv/triton: | .venv/.installed
 	$(BIN)/pip install -q --no-deps --no-compile --target $@ triton==3.6.0
+
+# torchtitan, with only what it imports. Where transformers can find `datasets`, it imports that too.
+.venv/titan: | .venv/.installed
+	$(BIN)/pip install -q --no-deps --no-compile --target $@ torchtitan==0.3.0 spmd_types==0.2.3 \
+		torch_checkpointing==0.1.2 torchdata==0.11.0 tyro==1.0.17 typeguard==4.8.0 einops==0.8.2 \
+		docstring_parser==0.18.0 tensorboard==2.22.0 absl-py==2.5.1 datasets==4.7.0 dill==0.4.1 \
+		multiprocess==0.70.19 pandas==3.1.2 pyarrow==27.0.0 python-dateutil==4.0.0 six==1.17.0 \
+		httpx==0.29.0 httpcore==1.0.9
 
 # A real S3 server, and rclone to compare with. Without a conda, the tests of buckets are skipped.
 CONDA := $(firstword $(foreach each,micromamba mamba conda,$(shell command -v $(each))))

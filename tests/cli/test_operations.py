@@ -22,6 +22,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from tests.cli.site import ROOT, eventually, scrape
+from tests.ops.statuses import STREAMING_METRICS
 from tests.pages import section
 from tests.ports import free_port
 from tests.transfer.conftest import unhurried as unhurried
@@ -196,8 +197,9 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     metrics = eventually(lambda: "training_step" in (found := served(port)) and found)
     assert metrics["members"] == "1.0"
     table = section("operations.md", "Watch a run").split("`swarmfill_`")[1]
-    # tests/deploy scrapes a loss, and the simulator has links that are slow enough to time.
+    # tests/deploy scrapes a trainer, and the simulator has links that are slow enough to time.
     unknown = {"loss", "link_up_bytes_per_second", "link_down_bytes_per_second"}
+    unknown |= {*STREAMING_METRICS}
     later = {"join_phase_seconds", "join_donor_bytes", "checkpoint_timestamp_seconds"}
     later.add("join_seconds")  # A founder has had no join.
     listed = set(re.findall(r"`(\w+)`", table))

@@ -13,6 +13,7 @@ from tests.checkpoint.buckets import s3_port as s3_port
 from tests.cli.site import eventually, scrape
 from tests.deploy.recipe import shipped as shipped
 from tests.deploy.recipe import starts
+from tests.ops.statuses import STREAMING_METRICS
 from tests.ports import free_address, free_port
 
 
@@ -36,6 +37,7 @@ def test_a_job_that_lost_every_worker_restores_once_all_have_answered(shipped):
     assert [starts(Path(name, "log"), 1)[0][1] for name in "ab"] == ["new", "join"]
     seen = eventually(has_learned)
     eventually(lambda: "\nswarmfill_loss " in scrape(ports["a"]))
+    assert all(f"\nswarmfill_{name}" in scrape(ports["a"]) for name in STREAMING_METRICS)
     assert seen["total"]["tokens"] >= 64 * seen["total"]["steps"] > 0
     assert sum(seen["joins"]["b"]["phases_s"].values()) == pytest.approx(
         seen["joins"]["b"]["join_s"]

@@ -9,6 +9,11 @@ from swarmfill.ops.report import Join, Learning, Meters, Report
 from swarmfill.ops.wire import Host, Status
 from swarmfill.transfer.serve.donor import DonorStatistics
 
+STREAMING_METRICS = (
+    *("own_loss", "peak_loss", "gradient_norm", "peak_gradient_norm", "learning_rate"),
+    *("samples_used", "tokens_used"),
+)
+
 
 def report_of(name, step=7, **changes):
     meters = Meters(step, 1 / step, 2.0, 1000.0, 0.5, 10, 5000.0, 2.5, 0.0, Learning(*[1.0] * 5))

@@ -7,10 +7,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 import torch
-from click.testing import CliRunner
 
 import swarmfill
-from swarmfill.cli import main
 from swarmfill.outer.holder import Holder
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.diloco import roll_call
@@ -18,6 +16,7 @@ from swarmfill.torch.schemes.local.stopwatch import Stopwatch
 from swarmfill.worker.saving import handover
 from tests.ports import free_address
 from tests.torch import nodes
+from tests.torch.operators import hand_over
 from tests.torch.schemes.streaming import Trainer
 from tests.torch.support import Net
 
@@ -31,12 +30,6 @@ SCHEMES = {
         {"inner_steps": 10, "parts": 5, "bits": 2, "outer_rate": 0.5},
     ),
 }
-
-
-def hand_over(config, address, *options):
-    words = ["handover", address, f"--credentials={config.credentials}", "--yes", "--wait=600"]
-    result = CliRunner().invoke(main, [*words, *options])
-    assert result.exit_code == 0, result.output
 
 
 @pytest.mark.parametrize("scheme", SCHEMES)

@@ -20,6 +20,7 @@ from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.stepping import params_of
+from swarmfill.torch.compat.versions import require_names
 from swarmfill.torch.integrations import folders, in_place, lookahead, rotation, spares
 from swarmfill.torch.integrations.accelerate_states import Naming, SaveStateHooks
 from swarmfill.torch.integrations.group import (
@@ -32,7 +33,6 @@ from swarmfill.torch.integrations.group import (
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.integrations.scheduler_counts import SchedulerCount
-from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Accelerator", "Group"]
 

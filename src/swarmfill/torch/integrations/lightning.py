@@ -18,6 +18,7 @@ from lightning.pytorch.trainer import call
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.compat.versions import require_names
 from swarmfill.torch.integrations.averaging import Averaging
 from swarmfill.torch.integrations.group import (
     Group,
@@ -30,7 +31,6 @@ from swarmfill.torch.integrations.group import (
 from swarmfill.torch.integrations.lightning_states import kept_by
 from swarmfill.torch.integrations.saved import Saved, require_saved
 from swarmfill.torch.integrations.validation import Validation
-from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Strategy"]
 

@@ -15,6 +15,7 @@ import transformers.trainer
 from transformers.trainer_utils import get_last_checkpoint
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.compat.versions import require_names
 from swarmfill.torch.integrations.group import (
     Group,
     Idle,
@@ -25,7 +26,6 @@ from swarmfill.torch.integrations.group import (
 from swarmfill.torch.integrations.planned import Work
 from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in, whole_for
 from swarmfill.torch.integrations.trainer_states import kept_by
-from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Trainer"]
 

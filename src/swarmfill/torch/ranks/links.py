@@ -203,7 +203,7 @@ def connect(
 
     `groups` are the dimensions of the mesh. These are the only collectives that Swarmfill runs.
     """
-    rank, size = 0, 1
+    rank, size, groups = 0, 1, [group for group in groups if group.size() > 1]
     for group in groups:
         rank, size = rank * group.size() + group.rank(), size * group.size()
     drawn = torch.tensor(list(secrets.token_bytes(32)), dtype=torch.uint8, device=device)

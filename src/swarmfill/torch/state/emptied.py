@@ -8,6 +8,7 @@ program has computed. See journal/restore-preferences.md.
 from __future__ import annotations
 
 import functools
+from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -26,6 +27,13 @@ def is_emptied(buffer: torch.Tensor) -> bool:
     return _MARK in vars(buffer) and vars(buffer)[_MARK] == _mark_of(buffer)
 
 
+def mark_emptied(modules: Iterable[torch.nn.Module]) -> None:
+    for module in modules:
+        for key in module._non_persistent_buffers_set:
+            if (buffer := module._buffers.get(key)) is not None and tensors.is_dense(buffer):
+                vars(buffer)[_MARK] = _mark_of(buffer)
+
+
 def _mark_of(buffer: torch.Tensor) -> tuple[int, str]:
     """A write through `.data` leaves the version as it was, so the bytes count too."""
     version = 0 if buffer.is_inference() else buffer._version
@@ -35,10 +43,7 @@ def _mark_of(buffer: torch.Tensor) -> tuple[int, str]:
 @functools.wraps(_plain_to_empty)
 def _to_empty(self: torch.nn.Module, *, recurse: bool = True, **options: Any) -> torch.nn.Module:
     result = _plain_to_empty(self, recurse=recurse, **options)
-    for module in self.modules() if recurse else [self]:
-        for key in module._non_persistent_buffers_set:
-            if (buffer := module._buffers.get(key)) is not None and tensors.is_dense(buffer):
-                vars(buffer)[_MARK] = _mark_of(buffer)
+    mark_emptied(self.modules() if recurse else [self])
     return result
 
 

@@ -1,0 +1,213 @@
+"""What every connector does around its tool's loop: the start, the saves and the end."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import signal
+import threading
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+import torch.distributed as dist
+
+from swarmfill.config import Config, require_whole
+from swarmfill.data.sampler import Sampler
+from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
+from swarmfill.torch.member import Worker
+from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
+from swarmfill.torch.state.names import peeled
+from swarmfill.worker import api, orders
+
+log = logging.getLogger(__name__)
+
+_THE_TOOLS = ("sampler", "samples_per_step", "clip_norm", "scheduler", "scaler", "data_mesh")
+
+
+class Plan(NamedTuple):
+    """What the tool's own settings say of the data."""
+
+    length: int
+    batch_size: int
+    """A whole worker's, with its ranks and its accumulation."""
+    samples: int
+    """The whole run's."""
+    seed: int = 0
+    shuffle: bool = True
+
+
+class Swarm:
+    """A trainer's place in a run of `workers` planned workers. Every rank makes one.
+
+    The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
+    `how_to_start`. A founder waits until the run has `founders` members. `options` are those of
+    `StreamingDiLoCo`, and `config` is `Config.load()` by default.
+    """
+
+    def __init__(
+        self,
+        workers: int,
+        checkpoint: Path | str,
+        *,
+        founders: int = 1,
+        closed: bool = False,
+        shuffle: bool = True,
+        fingerprint: str | None = None,
+        config: Config | None = None,
+        **options: Any,
+    ) -> None:
+        if taken := next(filter(options.__contains__, _THE_TOOLS), None):
+            raise ConfigError(f"Leave out {taken}, which comes from the trainer's own settings.")
+        self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
+        self._founders, self._options = require_whole("founders", founders, 1), options
+        self._shuffle, self._fingerprint = shuffle, fingerprint
+        self._config = config or Config.load()
+        self._leads = not (dist.get_rank() if _has_ranks() else int(os.environ.get("RANK", 0)))
+        self._may_found = orders.FOUND.exists()
+        self._order: orders.Order = "join"
+        if self._leads:
+            self._order = orders.how_to_start(self._config, checkpoint, closed)
+            api.prepare(self._config)
+        self._noticed = threading.Event()
+        self._has_begun = False
+        self.worker: Worker
+        """From the start of the training."""
+        self.writes = False
+        """Whether this is the one worker that writes the checkpoints, as of its last step."""
+
+    def building(self) -> contextlib.AbstractContextManager[object]:
+        """A model that is made in this block is on `meta`, unless this worker is to found."""
+        return contextlib.nullcontext() if self._may_found else torch.device("meta")
+
+    # For the connectors. Every rank makes the same calls.
+
+    def is_new(self) -> bool:
+        """Whether the tool's own weights begin a run."""
+        if _has_ranks():
+            said = [self._order]
+            dist.broadcast_object_list(said, 0)
+            self._order = said[0]
+        return self._order == "new"
+
+    @contextlib.contextmanager
+    def training(
+        self, model: torch.nn.Module, optimizer: Any, scheduler: Any, plan: Plan, **options: Any
+    ) -> Iterator[Worker]:
+        """Spans the tool's loop. Afterwards the model has the group's weights.
+
+        After a SIGTERM it saves, and raises `SystemExit`, since the training is not finished.
+        """
+        if self._has_begun:
+            raise ConfigError("A Swarm trains once. Start the program again, or make another.")
+        self._has_begun, _ = True, self.is_new()
+        options |= {"sampler": (sampler := self._sampler(plan)), **self._options}
+        replica = StreamingDiLoCo(
+            model, optimizer, scheduler, samples_per_step=self.workers * plan.batch_size, **options
+        )
+        ranks = replica.team.node.size if replica.team else 1
+        if _has_ranks() and dist.get_world_size() != ranks:
+            raise ConfigError(
+                "The model is not spread over all ranks of this worker. Nothing was started. Use "
+                "FSDP2 or DDP, and no pipeline stages."
+            )
+        with self._entered(replica) as self.worker, _noting(self._noticed):
+            if (size := sampler.extent[0]) != plan.batch_size:
+                raise ConfigError(
+                    f"This worker's batch has {plan.batch_size} samples, and the run's has {size}. "
+                    "Nothing was trained. Make up the difference by accumulation."
+                )
+            name, step, address = self.worker.name, self.worker.step, self.worker.address
+            if self._leads:
+                log.info("%s is a member at step %d, on %s (%s)", name, step, address, self._order)
+            yield self.worker
+            self.writes = self.worker.rank == 0
+            if self.writes or self._noticed.is_set():
+                saved = self.worker.save(self.checkpoint)
+                if self._leads:
+                    log.info("Saved step %d as %s", self.worker.step, saved)
+        if self._noticed.is_set():
+            raise SystemExit
+        peeled(model)[-1].load_state_dict(replica.synced(), strict=False)
+
+    def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
+        """They end early after a SIGTERM."""
+        for batch in () if self._noticed.is_set() else self.worker.batches(dataset, **options):
+            yield batch
+            if self._noticed.is_set():
+                return
+
+    def save(self) -> None:
+        """When the tool would write a checkpoint."""
+        self.writes = self.worker.rank == 0
+        try:
+            if self.writes:
+                self.worker.save(self.checkpoint)
+        except WorkerClosed:
+            raise
+        except (SwarmfillError, OSError) as error:
+            log.error("No checkpoint was saved, and the training goes on: %s", error)
+
+    def _sampler(self, plan: Plan) -> Sampler:
+        return Sampler(
+            plan.length,
+            plan.batch_size,
+            epochs=plan.samples / plan.length,
+            shuffle=plan.shuffle and self._shuffle,
+            seed=plan.seed,
+            fingerprint=self._fingerprint,
+        )
+
+    def _entered(self, replica: StreamingDiLoCo) -> Worker:
+        if self._order == "join":
+            return replica.join(self._config)
+        step = api.restore(replica.state, self.checkpoint) if self._order == "restore" else 0
+        if self._leads:
+            orders.use_up_found()
+        return replica.found(self._config, size=self._founders, step=step)
+
+
+def next_step(last: int, due: int, intervals: Iterable[int | None]) -> int:
+    """The tool's number for a step that the worker numbers `due`.
+
+    A slow worker skips steps, and a tool acts only on multiples. So it stops at one on its way.
+    """
+    multiples = (due - due % each for each in sorted(filter(None, intervals), reverse=True))
+    return next((each for each in multiples if each > last), max(due, last + 1))
+
+
+def require_indexed(dataset: Any) -> int:
+    """Gives its length."""
+    is_stream = isinstance(dataset, torch.utils.data.IterableDataset)
+    if is_stream or not (hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__")):
+        raise ConfigError(
+            "The group deals out samples by their indices, so that no worker repeats another's, "
+            f"and a {type(dataset).__name__} has none. Nothing was started. Tokenize the data "
+            "first, and pass a data set that has a length."
+        )
+    return len(dataset)
+
+
+def _has_ranks() -> bool:
+    return dist.is_available() and dist.is_initialized()
+
+
+@contextlib.contextmanager
+def _noting(noticed: threading.Event) -> Iterator[None]:
+    """A handler of the program's own is called too."""
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+
+    def note(*arguments: Any) -> None:
+        noticed.set()
+        if callable(before):
+            before(*arguments)
+
+    before = signal.signal(signal.SIGTERM, note)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, before)

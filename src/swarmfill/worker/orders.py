@@ -1,0 +1,68 @@
+"""Whether a program joins, restores or begins anew, when every machine runs the same command.
+
+A worker joins, unless the file `found` is in its working directory. It then deletes that file and
+founds, so whatever restarts it never starts a second history. It restores the checkpoint, unless
+that file says `new`. Beside a live run, it deletes the file and joins.
+"""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Literal
+
+from swarmfill.checkpoint import destinations, read_with
+from swarmfill.checkpoint.file_format import NoCheckpoint
+from swarmfill.checkpoint.locations import Url, locate
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError
+from swarmfill.net import files
+from swarmfill.worker.restarting import should_found, should_restore
+
+Order = Literal["join", "restore", "new"]
+
+FOUND = Path("found")
+
+
+def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -> Order:
+    """Call it before `prepare`, and `use_up_found` just before `found`.
+
+    With `closed`, the neighbors are every worker and holder, so a run that all lost is restored.
+    """
+    destinations.check(place := locate(checkpoint))
+    if FOUND.exists() and not should_found(config, closed):
+        use_up_found()
+    if not FOUND.exists():
+        return "restore" if closed and should_restore(config, checkpoint) else "join"
+    saved = _checkpoints(place)
+    if FOUND.read_bytes().strip() == b"new":
+        if not saved:
+            return "new"
+        raise ConfigError(
+            f"The file `found` says `new` beside checkpoints: {', '.join(saved)}. "
+            "Move them away to begin at step 0, or empty `found` to restore."
+        )
+    if str(place) in saved:
+        return "restore"
+    if saved:
+        raise ConfigError(f"There is no {checkpoint}. Rename one of {', '.join(saved)} to that.")
+    raise ConfigError(
+        f"{place} is missing. Mount its volume, or write `new` into the file `found` to "
+        "begin at step 0."
+    )
+
+
+def use_up_found() -> None:
+    FOUND.unlink(missing_ok=True)
+    files.sync(FOUND.parent)  # Or a power cut could bring it back.
+
+
+def _checkpoints(place: Path | Url) -> list[str]:
+    """The others lie beside the file that a link leads to."""
+    if isinstance(place, Url):
+        try:
+            return read_with(place, "read", lambda *_: [str(place)])
+        except NoCheckpoint:
+            return []
+    real = place.resolve() if place.is_symlink() else place
+    paths = [place, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
+    return [str(each) for each in paths if each.exists()]
