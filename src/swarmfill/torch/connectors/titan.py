@@ -40,6 +40,11 @@ class Trainer(torchtitan.trainer.Trainer):
     `config` describes one worker, but its steps are those of all planned workers together.
     """
 
+    step: int
+    optimizers: Any
+    lr_schedulers: Any
+    checkpointer: Any
+
     def __init__(self, config: Any, dataset: Any, swarm: Swarm, **options: Any) -> None:
         _require_possible(config)
         self._dataset, self._length = dataset, require_indexed(dataset)

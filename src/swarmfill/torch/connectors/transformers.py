@@ -34,6 +34,9 @@ _IGNORED_LABEL = -100
 class Trainer(transformers.Trainer):
     """`args` describe one worker, but `max_steps` and epochs are those of the whole group."""
 
+    control: Any
+    _epoch: int
+
     def __init__(self, model: Any = None, *arguments: Any, swarm: Swarm, **options: Any) -> None:
         params = model.parameters() if isinstance(model, torch.nn.Module) else ()
         self.swarm, self._is_blank = swarm, any(each.is_meta for each in params)
