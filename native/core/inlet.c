@@ -19,7 +19,22 @@ typedef struct {
     atomic_int users;    /* The streams that may hold a pointer into either. */
     atomic_int streams, breaks, bad_blocks;
     _Atomic uint64_t wire_bytes, stored_bytes, kept_bytes, wasted_bytes;
+    _Atomic uint64_t mark; /* It rings once its blocks add up to this. 0 while nobody listens. */
+    _Atomic double began_at, ended_at; /* Of the blocks since the last `ring_at`. The first is 0 if there were none. */
+    int bell; /* Under the threads' lock. It may be closed once they are stopping. */
 } Inlet;
+
+static void ring(Inlet *self) {
+    ThreadSet *threads = &self->end.threads;
+    pthread_mutex_lock(&threads->lock);
+    if (atomic_exchange(&self->mark, 0) && !threads->stopping) send(self->bell, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    pthread_mutex_unlock(&threads->lock);
+}
+
+static void ring_if_due(Inlet *self) {
+    uint64_t mark = self->mark;
+    if (mark && self->stored_bytes + self->kept_bytes + self->wasted_bytes >= mark) ring(self);
+}
 
 static bool is_early(Inlet *self, uint32_t number) { return !self->newest || sink_number(self->newest->sink) < number; }
 
@@ -44,6 +59,7 @@ static bool receive_block(Inlet *self, Stream *stream) {
     if (!head) return false;
     memcpy(&header, head, sizeof header);
     size_t size = le32toh(header.bytes), wire_bytes = le32toh(header.wire_bytes);
+    if (size && !self->began_at) self->began_at = now_s();
     bool good = wire_bytes <= size && size <= BLOCK_BYTES;
     if (good && !(packed = stream_read(stream, wire_bytes))) return false;
     const uint8_t *content = !wire_bytes ? NULL : wire_bytes == size ? packed : data;
@@ -57,6 +73,8 @@ static bool receive_block(Inlet *self, Stream *stream) {
     bool stored = expected && sink_store(expected->sink, &header, content, expected->source);
     self->users--;
     *(!content ? &self->kept_bytes : stored ? &self->stored_bytes : &self->wasted_bytes) += size;
+    if (size) self->ended_at = now_s();
+    ring_if_due(self);
     return true;
 }
 
@@ -68,6 +86,18 @@ static void inlet_serve(End *end, Stream *stream) {
         stream->transport.long_run = is_long_run(end, stream->transport.received_bytes, end->read_bytes);
     self->streams--;
     self->breaks++;
+    ring(self);
+}
+
+static PyObject *inlet_ring_at(Inlet *self, PyObject *args) {
+    int bell;
+    unsigned long long mark;
+    if (!require_own(self->end.threads.generation) || !PyArg_ParseTuple(args, "iK", &bell, &mark)) return NULL;
+    pthread_mutex_lock(&self->end.threads.lock);
+    self->bell = bell, self->mark = mark, self->began_at = 0;
+    pthread_mutex_unlock(&self->end.threads.lock);
+    ring_if_due(self);
+    Py_RETURN_NONE;
 }
 
 static PyObject *inlet_expect(Inlet *self, PyObject *args) {
@@ -119,10 +149,12 @@ static double unread_s(ThreadSet *threads) {
 }
 
 static PyObject *inlet_counters(Inlet *self, PyObject *unused) {
-    return Py_BuildValue("iiiiKKKKKd", (int)self->end.threads.count, (int)self->streams, (int)self->breaks,
+    double began_at = self->began_at, ended_at = self->ended_at, now = now_s();
+    return Py_BuildValue("iiiiKKKKKddd", (int)self->end.threads.count, (int)self->streams, (int)self->breaks,
                          (int)self->bad_blocks, (uint64_t)self->end.read_bytes, (uint64_t)self->wire_bytes,
                          (uint64_t)self->stored_bytes, (uint64_t)self->kept_bytes, (uint64_t)self->wasted_bytes,
-                         unread_s(&self->end.threads));
+                         unread_s(&self->end.threads), began_at ? now - began_at : INFINITY,
+                         began_at && ended_at >= began_at ? now - ended_at : INFINITY);
 }
 
 static PyObject *inlet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
@@ -137,5 +169,5 @@ static void inlet_dealloc(Inlet *self) {
 }
 
 static PyMethodDef methods[] = {END_METHODS, METHOD(inlet, expect, METH_VARARGS), METHOD(inlet, forget, METH_NOARGS),
-                                METHOD(inlet, counters, METH_NOARGS), {NULL}};
+                                METHOD(inlet, counters, METH_NOARGS), METHOD(inlet, ring_at, METH_VARARGS), {NULL}};
 TYPE(Inlet, inlet, .tp_methods = methods);

@@ -2,8 +2,6 @@
 #include "outlet.h"
 
 #include <endian.h>
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 
 static void shipment_free(Shipment *shipment) {
     PyBuffer_Release(&shipment->data);
@@ -50,24 +48,25 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     self->queued += made->blocks;
     bool allowed = self->taken_bytes < self->allowed_bytes; /* Or a hundred threads would wake for nothing. */
     pthread_mutex_unlock(&threads->lock);
-    if (allowed) pthread_cond_broadcast(&threads->work);
+    (allowed ? pthread_cond_broadcast : pthread_cond_signal)(&threads->work);
     Py_RETURN_NONE;
 }
 
 static PyObject *outlet_steer(Outlet *self, PyObject *args) {
     ThreadSet *threads = &self->end.threads;
-    unsigned long long allowed_bytes;
+    unsigned long long window_bytes;
     int width;
     double rate;
-    if (!require_own(threads->generation) || !PyArg_ParseTuple(args, "Kid", &allowed_bytes, &width, &rate)) return NULL;
+    if (!require_own(threads->generation) || !PyArg_ParseTuple(args, "Kid", &window_bytes, &width, &rate)) return NULL;
     pthread_mutex_lock(&threads->lock);
-    bool wider = width > self->width, more = allowed_bytes > self->allowed_bytes && self->taken_bytes >= self->allowed_bytes;
-    self->allowed_bytes = allowed_bytes;
+    bool wider = width > self->width, resized = window_bytes != self->window_bytes;
+    self->window_bytes = window_bytes;
+    if (resized) renew_window(self);
     self->width = width;
     self->rate = rate > 0 && isfinite(rate) ? rate : 0;
     pthread_mutex_unlock(&threads->lock);
     if (wider) pthread_cond_broadcast(&threads->changed);
-    if (more) pthread_cond_broadcast(&threads->work);
+    if (resized) pthread_cond_signal(&threads->work); /* For one to watch it. */
     Py_RETURN_NONE;
 }
 
@@ -118,15 +117,8 @@ static PyObject *outlet_counters(Outlet *self, PyObject *unused) {
 }
 
 static PyObject *outlet_unacknowledged(Outlet *self, PyObject *unused) {
-    unsigned long long total = 0;
     if (!require_own(self->end.threads.generation)) return NULL;
-    pthread_mutex_lock(&self->end.threads.sockets_lock);
-    for (Socket *sock = self->end.threads.sockets; sock; sock = sock->next) {
-        int bytes = 0;
-        if (!ioctl(sock->fd, SIOCOUTQ, &bytes)) total += bytes;
-    }
-    pthread_mutex_unlock(&self->end.threads.sockets_lock);
-    return PyLong_FromUnsignedLongLong(total);
+    return PyLong_FromUnsignedLongLong(unacknowledged_bytes(&self->end.threads));
 }
 
 static PyObject *outlet_path(Outlet *self, PyObject *unused) {

@@ -42,7 +42,11 @@ typedef struct Outlet {
     _Atomic double rate, free_at; /* A rate of 0 is no limit. */
     _Atomic double padded_until;
     _Atomic uint64_t sent_bytes;
-    uint64_t allowed_bytes, taken_bytes; /* In all. The receiver sets the first. */
+    uint64_t window_bytes;               /* So many may be taken and not yet acknowledged. */
+    uint64_t allowed_bytes, taken_bytes; /* In all. The first follows from the window. */
+    _Atomic uint64_t flushed_bytes;      /* Of those taken: the sockets have them. */
+    double renewed_at;                   /* When it last looked at what has been acknowledged. */
+    bool watched;                        /* A stream will look again. */
 } Outlet;
 
 /* tcp.c */
@@ -61,6 +65,14 @@ double handicap_s(int fd);
 double pace_rate(void); /* 0 while there is no limit. */
 void keep_pace(Outlet *outlet, size_t bytes, double own_rate); /* Waits for their turn. */
 void pace_reset(void);
+
+/* window.c */
+uint64_t unacknowledged_bytes(ThreadSet *threads);
+/* These three need the threads' lock. */
+size_t sendable(const Outlet *outlet); /* The queued blocks that may go now. */
+void renew_window(Outlet *outlet);
+/* If blocks wait only for acknowledgements and no other stream watches for those, waits a moment and renews. */
+bool watch_window(Outlet *outlet);
 
 /* sender.c */
 void outlet_serve(End *outlet, Stream *stream);

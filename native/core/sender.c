@@ -17,7 +17,7 @@ static const double UNCONFIRMED_RTTS = 2, LONGEST_UNCONFIRMED_S = 1;
 /* The blocks that one stream is to send together. */
 typedef struct {
     Shipment *shipment;
-    size_t first, count;
+    size_t first, count, bytes;
 } Turn;
 
 /* How many blocks a stream sends at a time. On a fast one, several save packets and wake-ups. */
@@ -26,12 +26,6 @@ static size_t batch_blocks(Outlet *self, int fd, Tuning *tuning) {
     if (is_long_run(&self->end, tuning->sent_bytes, self->sent_bytes)) tuning->turn_s = LONG_RUN_MS * 1e-3;
     if (shared_rate) rate = LESSER(rate, shared_rate / GREATER(self->width, 1));
     return GREATER(LESSER(rate * tuning->turn_s / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
-}
-
-/* The queued blocks that may go now. */
-static size_t sendable(Outlet *self) {
-    uint64_t allowed = self->allowed_bytes, taken = self->taken_bytes;
-    return allowed > taken ? LESSER(self->queued, (allowed - taken - 1) / BLOCK_BYTES + 1) : 0;
 }
 
 static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
@@ -43,7 +37,8 @@ static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
     most = GREATER(LESSER(most, spread / GREATER(self->width, 1)), 1);
     *turn = (Turn){each, each->next, LESSER(most, each->blocks - each->next)};
     for (; each->next < turn->first + turn->count; each->next++)
-        if (!has_landed(each, each->next)) self->taken_bytes += block_size(each->data.len, each->next);
+        if (!has_landed(each, each->next)) turn->bytes += block_size(each->data.len, each->next);
+    self->taken_bytes += turn->bytes;
     each->senders++;
     self->queued -= turn->count;
     return true;
@@ -67,11 +62,17 @@ static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *
             pthread_mutex_lock(&threads->lock);
         }
         if (*active && (found = pop_turn(self, most, turn))) break;
-        if (!*active && sendable(self)) pthread_cond_signal(&threads->work); /* Pass our turn on. */
+        if (!*active && self->queued) pthread_cond_signal(&threads->work); /* Pass our turn on. */
         pthread_cond_t *event = *active ? &threads->work : &threads->changed;
-        if (until ? pthread_cond_timedwait(event, &threads->lock, until) : pthread_cond_wait(event, &threads->lock)) break;
+        if (*active && watch_window(self)) {
+            if (until && deadline_in(0).tv_sec > until->tv_sec) break;
+        } else if (until ? pthread_cond_timedwait(event, &threads->lock, until) : pthread_cond_wait(event, &threads->lock)) {
+            break;
+        }
         if (sendable(self) && has_ended(fd)) break;
     }
+    /* This stream may be held up for long, so another takes over the watch. */
+    if (self->queued && !sendable(self) && !self->watched) pthread_cond_signal(&threads->work);
     pthread_mutex_unlock(&threads->lock);
     return found;
 }
@@ -115,6 +116,7 @@ static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, double rat
     if (turn->count > 1 && !self->end.urgent) stream->path = read_path(stream->sock.fd), stream->flushing = true;
     open = open && stream_flush(stream);
     stream->flushing = false;
+    self->flushed_bytes += turn->bytes;
     return open;
 }
 

@@ -250,8 +250,14 @@ class Inlet(_End):
     def forget(self) -> None:
         """Lets go of all sinks but the last."""
 
-    def counters(self) -> tuple[int, int, int, int, int, int, int, int, int, float]:
+    def counters(self) -> tuple[int, int, int, int, int, int, int, int, int, float, float, float]:
         """The fields of `bulk.streams.Counters`."""
+
+    def ring_at(self, bell: int, whole_bytes: int, /) -> None:
+        """Sends that socket a byte once so many have come in all, or a stream breaks. 0 is never.
+
+        The socket may be closed after `stop`.
+        """
 
 @final
 class Outlet(_End):
@@ -270,7 +276,7 @@ class Outlet(_End):
         `hashes` may be those of a `Scan` that packs.
         """
 
-    def steer(self, allowed_bytes: int, width: int, rate: float, /) -> None:
+    def steer(self, window_bytes: int, width: int, rate: float, /) -> None:
         """The fields of `bulk.flow.Steering`. Nothing is sent before the first call."""
 
     def pad(self, for_s: float, /) -> None:

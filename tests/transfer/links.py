@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from unittest import mock
 
 from swarmfill.bulk.blocks import BLOCK_BYTES, LANDED, block_count
-from swarmfill.bulk.flow import Reading, Steering
+from swarmfill.bulk.flow import LONGEST_REST_S, Reading, Steering
 from swarmfill.bulk.streams import stream_count
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import Shape, shard_bytes
@@ -109,9 +109,11 @@ class Path:
         self.steering, self.holds = Steering(), dict[int, int | None]()
         self.takes: list[wire.Take] = []
         self.queue: dict[int, tuple[int, deque[int]]] = {}
-        self.sent = self.flying = self.received = self.wasted = self.count = self.most_held = 0
+        self.flying = self.received = self.wasted = self.count = self.most_held = 0
         self.ever_held, self.deep = set[int](), False
         self.link_free_at = self.pace_free_at = self.paused_until = 0.0
+        self.mark = self.began_at = self.ended_at = math.inf
+        self.told = None
 
     def step(self, now):
         now = min(now, self.donor.hangs_at, self.donor.waits_at)
@@ -126,7 +128,14 @@ class Path:
         reading = Reading(
             self.rtt_s, self.streams, self.received, 0, self.donor.tuned, 0.0, self.wasted
         )
+        reading = reading._replace(ages_s=(abs(now - self.began_at), abs(now - self.ended_at)))
         return Offer(reading, position if now > 3 * self.rtt_s else None, self.slots)
+
+    def has_news(self, now):
+        """Whether it has sent what was awaited, or has something to say."""
+        state = now > 3 * self.rtt_s, self.step(now - self.rtt_s / 2), self.deep
+        told, self.told = self.told, state
+        return told != state or self.received >= self.mark
 
     def hear(self, order: wire.Order):
         self.steering = Steering(*order.steering)
@@ -163,18 +172,14 @@ class Path:
             while blocks and (step := self.holds.get(shard)) is not None:
                 # Once the link's queue is full, TCP holds the rest back.
                 full = self.link_free_at - now > max(self.rtt_s, 0.01) or now < self.paused_until
-                allowed = self.sent < self.steering.allowed_bytes and self.flying < self.window
+                allowed = self.flying < min(self.steering.window_bytes, self.window)
                 if full or not allowed or self.pace_free_at > now + TICK_S:
                     return
                 block = blocks.popleft()
                 size = min(BLOCK_BYTES, self.run.shape.sizes[shard] - block * BLOCK_BYTES)
                 self.pace_free_at = max(self.pace_free_at, now) + size / pace
                 self.link_free_at = max(self.link_free_at, now) + size / rate
-                self.sent, self.flying, self.count = (
-                    self.sent + size,
-                    self.flying + size,
-                    self.count + 1,
-                )
+                self.flying, self.count = self.flying + size, self.count + 1
                 delay_s = self.link_free_at - now + self.rtt_s / 2
                 delay_s += self.rtt_s * (self.run.chance.random() < self.donor.loss)
                 label = None if self.count in self.donor.swallows else (shard, version, step, block)
@@ -203,6 +208,7 @@ class Path:
     def arrive(self, shard, version, step, block, size):
         if self.run.now < self.donor.dies_at:
             self.received += size
+            self.began_at, self.ended_at = min(self.began_at, self.run.now), self.run.now
             self.wasted += size * (not self.run.sink.store(shard, version, step, block, size))
 
 
@@ -213,7 +219,8 @@ class Run:
         """The joiner's turns come up to `late_s` late, as they do while it is short of a core."""
         self.chance, self.now = random.Random(seed), 0.0
         self.nic_rate, self._late_s, self.queue_s = nic_gbps * GBPS, late_s, queue_s
-        self.nic_free_at = self._turn_at = 0.0
+        self.nic_free_at = self._due_at = self._free_at = 0.0
+        self._turn_at, self.turns = math.inf, 0
         self.phase_s = self.chance.uniform(0, STEP_S)
         self.shape = Shape(b"", [0, *part_groups])
         self.ledger = Ledger(self.shape, 0)
@@ -247,6 +254,7 @@ class Run:
     def taken(self, name, answers):
         if name in self.planner.donors:
             self.planner.taken(name, answers)
+            self._due_at *= None not in answers.values()
 
     def finish(self, limit_s=60.0):
         while not (self.ledger.landed or self.planner.lost) and self.now < limit_s:
@@ -259,8 +267,13 @@ class Run:
             _, _, call, arguments = heapq.heappop(self._events)
             call(*arguments)
         live = {n: p for n, p in self.paths.items() if p.up_at < now < p.donor.dies_at}
+        news = [each.has_news(now) for each in live.values()]
+        news.append(now >= self._due_at or live.keys() != self.planner.donors.keys())
+        if any(news) and self._turn_at == math.inf:
+            self._turn_at = max(now, self._free_at)
         if now >= self._turn_at:
-            self._turn_at = now + (self._late_s and self.chance.uniform(0, self._late_s))
+            self._free_at = now + (self._late_s and self.chance.uniform(0, self._late_s))
+            self._turn_at, self.turns = math.inf, self.turns + 1
             self._turn(now, live)
         for path in live.values():
             path.copy(now)
@@ -276,3 +289,8 @@ class Run:
         self.most_lag = max(self.most_lag, top - self.ledger.step)
         for name, order in self.planner.plan().items():
             self.later(live[name].rtt_s / 2, live[name].hear, order)
+        marks, late_at = self.planner.next_turn()
+        self._due_at = min(late_at, now + LONGEST_REST_S)
+        for name, path in live.items():
+            path.mark = path.received + marks.get(name, math.inf)
+            path.began_at = path.ended_at = math.inf

@@ -89,6 +89,7 @@ def test_the_roots_of_an_earlier_step_pass_nothing(rig, donors):
         looks.append(join._ledger.landed)
         if sum(looks) > 20:
             raise TimeoutError
+        join._alarm.set()  # Nothing else happens that would bring the next look.
 
     with pytest.raises(TimeoutError):
         roll(rig, donors(state_at()), blank(state_at()), earlier, give_up)

@@ -104,11 +104,14 @@ def test_far_donors_are_left_out_while_near_ones_fill_the_joiners_link(tuned):
     assert run.now < 1.2 * run.bound_s and run.waste < 0.04
 
 
-@pytest.mark.xfail(strict=True, reason="with a large host's streams it wastes more")
 @pytest.mark.parametrize(
     ("cores", "check"),
     [
-        (8, test_a_crowd_on_slow_links_wastes_little_and_is_no_worse_for_tuning),
+        pytest.param(
+            8,
+            test_a_crowd_on_slow_links_wastes_little_and_is_no_worse_for_tuning,
+            marks=pytest.mark.xfail(strict=True, reason="with more streams, tuning costs it 3%"),
+        ),
         (16, lambda: test_far_donors_are_left_out_while_near_ones_fill_the_joiners_link(False)),
     ],
     ids=["crowd", "far donors"],

@@ -122,6 +122,33 @@ def test_a_new_proven_member_is_asked_before_the_dead_that_an_earlier_pull_heard
     assert "new" in roster.members
 
 
+def test_a_member_that_was_too_far_for_a_peer_is_still_a_witness():
+    """Donors name the joiners that they have served as peers, and those may be seniors by now."""
+
+    def dial(address):
+        line = Line(address)
+        line.rtt_s, line.close = 0.08 if address in far else 0.001, list
+        return line
+
+    far, near = ("senior", "second"), [f"joiner{n}" for n in range(9)]
+    roster = Roster(terms(["joiner0"]), dial, 0)
+    roster.most_peers = roster._worthwhile = 20
+    roster.peers = dict.fromkeys([*far, *near])
+    for _ in range(2):
+        poll(roster)
+    assert {roster.members[each].failure for each in far} == {"it is a far peer"}
+    answer(roster, "joiner0", members=far, proven_member=False)
+    for now in range(3, 6):
+        poll(roster, now * LATER_S)
+    assert not any(roster.members[each].failure for each in far)
+
+
+def test_silent_witnesses_are_waited_for_though_other_joiners_could_serve():
+    roster = start(["joiner", "silent"], address="own")
+    answer(roster, "joiner", proven_member=False)
+    assert roster.donors and roster.may_yet_be_served(LATER_S)
+
+
 def test_an_answer_to_an_earlier_session_counts_for_nothing():
     roster = start("a")
     member = roster.members["a"]

@@ -1,6 +1,9 @@
 """Shipments: shards that go to the sink of their label, out of memory that is reused."""
 
+import math
 import random
+import select
+import socket
 import threading
 import time
 
@@ -162,17 +165,48 @@ def test_a_block_that_the_receiver_has_is_not_sent(ends):
     assert (target.content, counters(inlet).wire_bytes) == (CONTENT, BLOCK_BYTES)
 
 
-def test_no_more_is_sent_than_the_joiner_allows(ends):
+def test_no_more_is_unacknowledged_than_the_window_and_it_opens_by_itself(ends):
     outlet, inlet = ends
+    outlet.steer(BLOCK_BYTES, 4, 0.0)
+    for serial in range(100):  # Nothing is read before the sink is named, so the sockets fill up.
+        ship(outlet, CONTENT, serial)
+    wait_until(lambda: outlet.counters()[1] > 4 * BLOCK_BYTES)
+    sent_bytes = 0
+    while sent_bytes < (sent_bytes := outlet.counters()[1]):
+        time.sleep(0.1)
+    assert 0 < outlet.unacknowledged() < 2.1 * BLOCK_BYTES
+    outlet.steer(0, 4, 0.0)
     target = expect(inlet, len(CONTENT))
-    outlet.steer(3 * BLOCK_BYTES, 4, 0.0)
-    ship(outlet, CONTENT)
-    wait_until(lambda: counters(inlet).stored_bytes >= 3 * BLOCK_BYTES)
+    wait_until(lambda: counters(inlet).whole_bytes == outlet.counters()[1])
     time.sleep(0.05)
-    assert outlet.counters()[1] == 3 * BLOCK_BYTES
+    assert counters(inlet).whole_bytes == outlet.counters()[1] < 100 * len(CONTENT)
     outlet.steer(len(CONTENT), 4, 0.0)
-    wait_until(target.is_full)
+    wait_until(lambda: counters(inlet).whole_bytes == 100 * len(CONTENT))
     assert target.content == CONTENT
+
+
+def test_an_inlet_rings_once_at_its_mark_and_when_a_stream_breaks(ends):
+    (outlet, inlet), (bell, ear) = ends, socket.socketpair()
+    target = expect(inlet, len(CONTENT), len(OTHER))
+
+    def has_rung(within_s=0.0):
+        return bool(select.select([ear], [], [], within_s)[0]) and len(ear.recv(9)) == 1
+
+    with bell, ear:
+        inlet.ring_at(bell.fileno(), len(CONTENT) + 1)
+        assert counters(inlet).ages_s == (math.inf, math.inf)
+        ship(outlet, CONTENT)
+        wait_until(lambda: counters(inlet).whole_bytes == len(CONTENT))
+        assert not has_rung() and counters(inlet).first_age_s < math.inf
+        ship(outlet, OTHER, 1, shard=1)
+        wait_until(target.is_full)
+        assert has_rung(30) and not has_rung()
+        inlet.ring_at(bell.fileno(), 1)
+        assert has_rung()
+        inlet.ring_at(bell.fileno(), 1 << 40)
+        outlet.stop()
+        assert has_rung(30)
+        inlet.stop()
 
 
 def test_bad_sinks_and_tables_are_refused(ends):
@@ -225,31 +259,35 @@ def test_traffic_on_a_far_faster_link_holds_no_blocks_up():
         _native.set_pace(0)
 
 
+def first_to_land(outlet, target):
+    """One slow stream keeps to the order."""
+    outlet.steer(len(CONTENT), 1, 20e6)
+    wait_until(lambda: not all(target.left))
+    return 1 if target.left[1] == 0 else 0
+
+
 def test_a_remainder_goes_first_and_without_the_blocks_that_have_come(ends):
     outlet, inlet = ends
-    target, allowed = expect(inlet, len(CONTENT), len(OTHER)), 30 * BLOCK_BYTES
-    outlet.steer(allowed, 4, 0.0)
-    ship(outlet, CONTENT)
-    wait_until(lambda: target.left[0] == len(CONTENT) - allowed)
-    outlet.recall(0)
-    ship(outlet, OTHER, 1, shard=1)
-    have = b"".join(LANDED if come else bytes(16) for come in target.sink.arrived(0))
-    ship(outlet, CONTENT, 2, theirs=have)
-    outlet.steer(len(CONTENT), 4, 0.0)
-    wait_until(lambda: counters(inlet).stored_bytes == len(CONTENT))
-    assert list(target.left) == [0, len(OTHER)] and target.content.startswith(CONTENT)
+    target = expect(inlet, len(OTHER), len(CONTENT))
+    ship(outlet, CONTENT, shard=1, theirs=bytes(16 * 30) + LANDED * 11)
+    wait_until(lambda: target.left[1] == len(CONTENT) - 30 * BLOCK_BYTES)
+    outlet.steer(0, 1, 0.0)
+    ship(outlet, OTHER, 1)
+    have = b"".join(LANDED if come else bytes(16) for come in target.sink.arrived(1))
+    ship(outlet, CONTENT, 2, shard=1, theirs=have)
+    assert first_to_land(outlet, target) == 1
+    wait_until(target.is_full)
+    assert target.content == OTHER + CONTENT
     assert (counters(inlet).wasted_bytes, counters(inlet).kept_bytes) == (0, 0)
 
 
 def test_an_older_step_goes_first(ends):
     outlet, inlet = ends
-    target = expect(inlet, len(CONTENT), len(OTHER))
-    outlet.steer(0, 4, 0.0)
-    ship(outlet, OTHER, shard=1, step=STEP + 1)
-    ship(outlet, CONTENT, 1)
-    outlet.steer(len(CONTENT), 4, 0.0)
-    wait_until(lambda: counters(inlet).stored_bytes >= len(CONTENT))
-    assert list(target.left) == [0, len(OTHER)]
+    target = expect(inlet, len(OTHER), len(CONTENT))
+    outlet.steer(0, 1, 0.0)
+    ship(outlet, OTHER, step=STEP + 1)
+    ship(outlet, CONTENT, 1, shard=1)
+    assert first_to_land(outlet, target) == 1
 
 
 @pytest.mark.parametrize("sender_dials", [False, True])

@@ -16,6 +16,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, StateReader, root_of, standalone, wire
 from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch import join, whole
+from swarmfill.transfer.fetch.alarm import Alarm
 from swarmfill.transfer.fetch.check import LAST_VOTE_S, Outlook
 from swarmfill.transfer.fetch.cover import Choice
 from swarmfill.transfer.fetch.join import Join
@@ -249,6 +250,7 @@ def test_a_joiner_waits_for_a_witness_while_it_stays_for_another_pull_and_no_lon
     joiner = types.SimpleNamespace(now=0, _queued_at=0, _farthest_s=0, _wait=wait, _watch=id)
     joiner._refusal, joiner._ledger = JoinRefused, types.SimpleNamespace(step=7)
     joiner.roster, joiner.keeps_roots = types.SimpleNamespace(slow=set()), False
+    joiner._alarm = Alarm()
     check = types.SimpleNamespace(outlook=lambda: Outlook.WAITING, work_s=int, awaited=tuple)
     with pytest.raises(JoinRefused, match="too few members vouched"):
         list(Rolling._witnesses(joiner, check))

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from swarmfill.bulk.streams import Counters
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.join import Calls, Join
@@ -15,7 +16,7 @@ from tests.transfer.rig import blank, make_state, same, stamp, training
 class Line:
     """To a member that says nothing, or with no name to a host that does not answer."""
 
-    instead, key, heard_bytes, error = (), b"key", 0, None
+    instead, key, heard_bytes, error, counters = (), b"key", 0, None, Counters()
 
     def __init__(self, address):
         self.address, self.name, self.sent = address, address * address.isalpha(), []

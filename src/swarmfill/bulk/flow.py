@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
-from swarmfill.bulk.rates import SAMPLE_S, RateMeter
+from swarmfill.bulk.rates import SAMPLE_S, UNKNOWN_AGES, RateMeter
 
 JUMP_RATE = 1.5e9 / 8
 """A link of 1 Gbps queues the excess of one round trip, and a faster one is found in the next."""
@@ -25,6 +25,8 @@ FAR_S = 0.015
 FEW_STREAMS = 4
 MUTE_S = 0.3
 """Longer than TCP waits, beyond its round trips, to send a lost packet again."""
+LONGEST_REST_S = 0.2
+"""A receiver looks at its senders at least this often, so a longer gap shows that it was paused."""
 _SLACK_S = 0.025
 """The window covers this much beyond the round trips, for a late turn of either end's loop."""
 _COLD_RTTS = 3
@@ -54,11 +56,13 @@ class Reading(NamedTuple):
     """Of those received: the receiver had them already, or no longer wanted them."""
     unread_s: float = 0.0
     """A block may have waited so long in the receiver's own sockets, if it is short of cores."""
+    ages_s: tuple[float, float] = UNKNOWN_AGES
+    """How long ago the first and the last of the blocks came that are new in this reading."""
 
 
 class Steering(NamedTuple):
-    allowed_bytes: int = 0
-    """How much it may have sent since the streams were made."""
+    window_bytes: int = 0
+    """How much it may have sent that TCP has yet to acknowledge."""
     width: int = 1
     """How many of the streams are to send."""
     rate: float = 0.0
@@ -74,14 +78,13 @@ class Intake:
         self.start_rate = JUMP_RATE
         self.jump_rate = max(min(size_bytes / _JUMP_S, most_jump), JUMP_RATE / 10)
         self.come_bytes = self.wasted_bytes = 0
-        self.late_s, self._seen_at = 0.0, math.inf
-        """How late its turns are, as when it is short of a core. Credit waits for them."""
+        self.late_s, self.due_at = 0.0, math.inf
+        """How late its turns have lately been, as for want of a core, and when the next is due."""
         self._meter, self._alone_rate = RateMeter(), self.jump_rate
 
     def observe(self, now: float, flows: Sequence[Flow], busy: bool, crowd: int) -> None:
         """A sender serves up to a `crowd` of receivers."""
-        meter, gap_s, self._seen_at = self._meter, now - self._seen_at, now
-        self.late_s += (min(max(0.0, 2 * gap_s - _SLACK_S), MUTE_S) - self.late_s) / 4
+        meter, self.late_s = self._meter, max(0.8 * self.late_s, now - self.due_at - _SLACK_S)
         meter.observe(now, self.come_bytes, _TOTAL_S / 4, busy, paced=False)
         if meter.busy_s > _TOTAL_S:
             self.ceiling = max(meter.peak_rate * (3 if meter.ramping else 1.5), LEAST_RATE)
@@ -143,9 +146,8 @@ class Flow:
         self._intake.wasted_bytes += reading.wasted_bytes - self.reading.wasted_bytes
         self.reading, meter, rtt_s = reading, self.meter, reading.rtt_s
         come_bytes = reading.received_bytes - self._base_bytes
-        allowed_bytes = self.told.allowed_bytes - self._base_bytes - self.window_bytes / 8
         meter.most_rate = self._fastest_rate(now)
-        meter.observe(now, come_bytes, rtt_s, busy, reading.tuned, allowed_bytes)
+        meter.observe(now, come_bytes, rtt_s, busy, reading.tuned, reading.ages_s)
         # A flight that seems slow at first may only have begun late, at either end.
         paced_s = rtt_s / 6 if meter.rate > 0.7 * self.told.rate else rtt_s / 2
         least_s = paced_s if reading.tuned else (_COLD_RTTS - 1) * rtt_s
@@ -177,16 +179,24 @@ class Flow:
         )
 
     def steering(self) -> Steering:
-        """A near sender is left to TCP, since no order could reach it within a round trip."""
-        allowed = round(self.reading.received_bytes + self._lost_bytes + self.window_bytes)
-        allowed = allowed if self.reading.rtt_s >= FAR_S else _UNLIMITED_BYTES
-        return Steering(max(allowed, self.told.allowed_bytes), self._width, self._pace)
+        """A near sender is left to TCP, since its window would be gone before it is renewed."""
+        window = round(self._lost_bytes + self.window_bytes)
+        window = window if self.reading.rtt_s >= FAR_S else _UNLIMITED_BYTES
+        return Steering(window, self._width, self._pace)
 
     def is_news(self, steering: Steering) -> bool:
         """Whether it is worth a message of its own."""
-        more = steering.allowed_bytes - self.told.allowed_bytes > self.window_bytes / 8
+        told_bytes = self.told.window_bytes
+        resized = not 0.75 * told_bytes <= steering.window_bytes <= 1.125 * told_bytes
         faster = self.reading.tuned and abs(steering.rate - self.told.rate) > self.told.rate / 8
-        return more or faster or steering.width > self.told.width
+        return resized or faster or steering.width > self.told.width
+
+    def late_at(self, now: float, awaited_bytes: float) -> float:
+        """When so many more bytes are late. The longer it is silent, the less a look can gain."""
+        meter = self.meter
+        wait_s = max(meter.due_at - now, 0.0) + 1.5 * awaited_bytes / self.rate
+        meter.rest_s = min(max(wait_s, meter.silent_s / 4, SAMPLE_S), LONGEST_REST_S)
+        return now + meter.rest_s
 
     def _guess(self, age_s: float) -> None:
         rtt_s, streams, tuned = self.reading.rtt_s, self.reading.streams, self.reading.tuned
@@ -219,7 +229,7 @@ class Flow:
         few = math.ceil(min(FEW_STREAMS, max(peak_rate, self._intake.ceiling / 8) / _LONE_RATE))
         few = FEW_STREAMS if meter.silent_s > MUTE_S / 2 + rtt_s else few  # One may be stuck.
         self._width = min(streams, max(few, round(needed)))
-        ahead_s = max(gain * (rtt_s + far * self._intake.late_s) + SAMPLE_S, rtt_s + _SLACK_S)
+        ahead_s = max(gain * rtt_s + SAMPLE_S, rtt_s + _SLACK_S)
         self.window_bytes = peak_rate * ahead_s + self._width * BLOCK_BYTES
 
     def _fastest_rate(self, now: float) -> float:

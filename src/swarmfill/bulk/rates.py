@@ -10,6 +10,7 @@ from swarmfill.bulk.blocks import BLOCK_BYTES
 
 SAMPLE_S = 0.006
 """The least time over which a rate means anything."""
+UNKNOWN_AGES = math.inf, math.inf
 _LONGEST_SPAN_S = 0.3
 _SPANS = 4
 _OWN_PAUSE_S = 0.05
@@ -30,6 +31,8 @@ class RateMeter:
         """How long a byte has been due."""
         self.most_rate = math.inf
         """What the sender is known not to exceed."""
+        self.rest_s = 0.0
+        """How long the next reading is meant to be in coming."""
         self._due_at = self._seen_at = 0.0
         self._flowing = False
         self._record = (0.0, 0.0)  # The last rate that was a clear record, and when.
@@ -40,6 +43,11 @@ class RateMeter:
     def peak_rate(self) -> float:
         """The best of the last few round trips."""
         return self._peaks[0][0]
+
+    @property
+    def due_at(self) -> float:
+        """When the next byte should come, or should have."""
+        return self._due_at
 
     def expect(self, at: float) -> None:
         """An idle sender was given work, whose first byte should come then."""
@@ -56,20 +64,24 @@ class RateMeter:
         rtt_s: float,
         busy: bool,
         paced: bool,
-        allowed_bytes: float = math.inf,
+        ages_s: tuple[float, float] = UNKNOWN_AGES,
     ) -> None:
+        """`ages_s` says how long ago the first and the last of the new blocks came."""
         come_bytes = max(0, received_bytes - self._totals[-1])
         passed_s, self._seen_at = now - self._seen_at, now
-        if passed_s > _OWN_PAUSE_S + rtt_s and self.rate:  # This end was not looking.
+        (first_s, last_s), idle_s = ages_s, 0.0
+        if self.rate and passed_s > _OWN_PAUSE_S + rtt_s + self.rest_s:  # This end was not looking.
             self._due_at = min(self._due_at + passed_s, now)
-            if not (busy and come_bytes) or received_bytes >= allowed_bytes:  # It had to wait.
-                passed_s = min(passed_s, come_bytes / self.rate)
+            passed_s *= come_bytes > 0
+        if not busy and last_s < passed_s:  # It has run out of work.
+            idle_s = last_s
+        elif not busy and self.rate and passed_s > _OWN_PAUSE_S + rtt_s:
+            passed_s = min(passed_s, come_bytes / self.rate)
         self._due_at = now if come_bytes else self._due_at
         self.silent_s = max(0.0, now - self._due_at) * busy
         if come_bytes or (busy and self._flowing):
-            # When the first bytes began is not known. A pace bounds the error of a short guess.
-            half_s = min(passed_s / 2, SAMPLE_S)
-            self.busy_s += passed_s if self._flowing else half_s if paced else passed_s - half_s
+            span_s = passed_s if self._flowing else _first_span_s(passed_s, first_s, paced)
+            self.busy_s += max(span_s - idle_s, 0.0)
             self._flowing = True
             self._times.append(self.busy_s)
             self._totals.append(self._totals[-1] + come_bytes)
@@ -113,3 +125,11 @@ class RateMeter:
             share = (since_s - self._times[at - 1]) / (self._times[at] - self._times[at - 1])
             total += (self._totals[at] - total) * share
         return (self._totals[-1] - total) / span_s
+
+
+def _first_span_s(passed_s: float, age_s: float, paced: bool) -> float:
+    """How long the first bytes took. If that is not known, a pace bounds a short guess's error."""
+    if age_s < math.inf:
+        return min(passed_s, age_s + SAMPLE_S / 6)
+    half_s = min(passed_s / 2, SAMPLE_S)
+    return half_s if paced else passed_s - half_s

@@ -46,13 +46,23 @@ class Counters(NamedTuple):
     wasted_bytes: int = 0
     unread_s: float = 0.0
     """The longest time for which any stream's socket has now held bytes that are yet to be read."""
+    first_age_s: float = math.inf
+    last_age_s: float = math.inf
+    """How long ago the first and the last block came, of those since the last `ring_at`."""
+
+    @property
+    def ages_s(self) -> tuple[float, float]:
+        return self.first_age_s, self.last_age_s
+
+    @property
+    def whole_bytes(self) -> int:
+        return self.stored_bytes + self.kept_bytes + self.wasted_bytes
 
     @property
     def received_bytes(self) -> int:
         """With the blocks under way. TLS and headers add 0.2%, which must not pass for those."""
         partial = max(0, self.read_bytes - self.wire_bytes * 1003 // 1000)
-        whole = self.stored_bytes + self.kept_bytes + self.wasted_bytes
-        return whole + min(partial, 2 * self.threads * BLOCK_BYTES)
+        return self.whole_bytes + min(partial, 2 * self.threads * BLOCK_BYTES)
 
 
 def stream_count(rtt_s: float, size_bytes: int, tuned: bool = False, joiners: int = 1) -> int:

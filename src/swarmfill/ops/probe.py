@@ -16,7 +16,7 @@ from swarmfill.ops.admin import this_host
 from swarmfill.ops.diagnosis import Measured, Neighbor, Room, Sample, Updates
 from swarmfill.ops.sampling import Sampling
 from swarmfill.transfer.fetch.dialer import Dialer
-from swarmfill.transfer.fetch.puller import Drive
+from swarmfill.transfer.fetch.drive import Drive
 from swarmfill.transfer.fetch.roster import DISCOVERED_DONORS, Terms
 
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import atexit
 import contextlib
+import socket
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -23,6 +24,7 @@ class Background:
         loop.prepare()
         self._loop = shortage.patiently(loop.Loop)
         self._closed, self._ending = False, asyncio.Event()
+        self._resources = contextlib.ExitStack()
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
         shortage.start(self._thread)
         atexit.register(self._halt)
@@ -36,6 +38,18 @@ class Background:
     def call(self, work: Callable[[], object]) -> None:
         """Schedules `work` on the loop, without waiting for it."""
         self._loop.call_soon_threadsafe(work)
+
+    def bell(self, on_ring: Callable[[], object]) -> int:
+        """A socket through which native threads wake the loop. It outlasts all of its tasks."""
+        pair = shortage.patiently(lambda: forks.socket_pair(socket.SOCK_STREAM))
+        bell, ear = map(self._resources.enter_context, pair)
+
+        def hear() -> None:
+            ear.recv(4096)
+            on_ring()
+
+        self.call(lambda: self._loop.add_reader(ear.fileno(), hear))
+        return bell.fileno()
 
     def close(self, after_s: float | None = None) -> None:
         """Cancels all tasks and waits for that. With `after_s`, only schedules it for later."""
@@ -53,6 +67,6 @@ class Background:
             self._thread.join(_EXIT_S)
 
     def _serve(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+        with self._resources, asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._ending.wait())
         atexit.unregister(self._halt)

@@ -53,12 +53,16 @@ def with_a_standby(monkeypatch, **job):
 
 @pytest.mark.parametrize(
     ("neighbors", "update_kib", "most"),
-    [(["w2"], 8, 0.1), (["w2"], 256, 0.14), (["spare"], 256, 0.1), (["spare", "w1"], 256, 0.1)],
+    [(None, 8, 0.1), (["w2"], 256, 0.14), (["spare"], 256, 0.1), (["spare", "w1"], 256, 0.1)],
 )
 def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors, update_kib, most):
-    """Through a far neighbor, six to eight of the 60 parts cross, by the moment in the step."""
+    """Through a far neighbor six of the 60 parts cross, or eight if another must name the standby.
+
+    None stands for a neighbor that knows of it.
+    """
     refill = with_a_standby(monkeypatch, update_bytes=update_kib << 10)
-    joiner = refill.world.join(Host("new", "z"), neighbors)
+    knowing = (n for n in refill.members if refill.world.workers[n].sidecar.donor.learners())
+    joiner = refill.world.join(Host("new", "z"), neighbors or [next(knowing)])
     refill.finish([joiner])
     assert refill.crossings < most and "spare" not in joiner.pulls.pulled.witnesses
 

@@ -73,7 +73,7 @@ class Line:
         self._sink: tuple[Sink, int] | None = None
         self.shipments: deque[_Shipment] = deque()
         self._shipped: list[int] = []
-        self._allowed_bytes = self._sent_bytes = 0
+        self._window_bytes = 0
         self._donor_silent_s = self._joiner_silent_s = 0.0
         self._hung_up = False
         """By the donor."""
@@ -103,6 +103,9 @@ class Line:
     def expect(self, sink: Sink, source: int) -> None:
         self._sink = sink, source
 
+    def ring_at(self, whole_bytes: int) -> None:
+        """Its bytes move only at its puller's turns, so there is nobody to wake."""
+
     def close(self) -> None:
         self.error = self.error or ConnectionAbortedError("the link was closed")
         if self._sidecar and self._joined:
@@ -129,8 +132,8 @@ class Line:
         if self._sink:
             self._sink[0].notice(label)
 
-    def steer(self, allowed_bytes: int, width: int, rate: float) -> None:
-        self._allowed_bytes = allowed_bytes
+    def steer(self, window_bytes: int, width: int, rate: float) -> None:
+        self._window_bytes = window_bytes
 
     def recall(self, serial: int) -> None:
         for each in [s for s in self.shipments if s.serial == serial and not s.sent_bytes]:
@@ -152,7 +155,7 @@ class Line:
         return (
             first.due_at <= self._world.timeline.now
             and first.label[0] <= self._sink[0].number
-            and (first.sent_bytes > 0 or self._sent_bytes < self._allowed_bytes)
+            and (first.sent_bytes > 0 or self._window_bytes > 0)
             and not (lane.dead or lane.stops)
             and self._joined
         )
@@ -179,7 +182,6 @@ class Line:
         if bits != shipment.bits or not self._world.checker.parts.covers(receipt, step):
             raise Violation(f"{self.name} sends other bytes than its copy of step {step}")
         self._shipped.append(shipment.serial)
-        self._sent_bytes += size
         self._count(wire_bytes=shipment.sent_bytes or 1)
         weather = self._world.network.weather
         if weather and self._world.chance.random() < 5 * weather.reset:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -43,13 +44,17 @@ class PullAccount:
 
     def observe(self, now: float, members: Iterable[Member]) -> bool:
         """Reads the links' counters, and returns whether any new byte has arrived."""
-        for line in (each.line for each in members if each.line not in self._uses):
-            self._uses[line] = _Use(line.counters, line.counters)
+        fresh = {each.line: each.counters for each in members}
+        for line, counters in fresh.items():
+            if line not in self._uses:
+                self._uses[line] = _Use(counters, counters)
         moved = False
         for line, use in self._uses.items():
-            counters = line.counters
+            counters = fresh.get(line) or line.counters
             if counters.read_bytes > use.latest.read_bytes and use.has_come(counters):
-                use.first_byte_at, use.last_byte_at, moved = use.first_byte_at or now, now, True
+                first_s, last_s = (age if age < math.inf else 0.0 for age in counters.ages_s)
+                use.first_byte_at = use.first_byte_at or max(now - first_s, self._began)
+                use.last_byte_at, moved = max(now - last_s, use.first_byte_at), True
             use.latest, use.streams = counters, max(use.streams, counters.streams)
         return moved
 

@@ -83,7 +83,8 @@ class Cover:
         (layout, size_bytes), _ = layouts.most_common(1)[0]
         places = {m: at for m, at in places.items() if m.opened and m.opened.layout == layout}
         self._heard_at, copy_s = min(self._heard_at, now), size_bytes / _COPY_RATE
-        if roster.hopeful(now) and now - self._heard_at < min(4 * copy_s, NEIGHBOR_WAIT_S):
+        until = self._heard_at + min(4 * copy_s, NEIGHBOR_WAIT_S)
+        if roster.hopeful(now) and not roster.alarm.is_past(until, now):
             return _UNANSWERED  # One that answers later may have left the step by then.
         if shortage := vote.shortage(roster, now):
             return Wait(shortage, max(self.patience_s, NEIGHBOR_WAIT_S))
@@ -97,6 +98,7 @@ class Cover:
             return Wait(reason, max(FIRST_ANSWER_S, self.patience_s))
         answer_s = max((_answer_s(each, now) for each in roster.hopeful(now)), default=0.0)
         if top.first_safe(now, answer_s + self.margin_s) > step:
+            roster.alarm.set(now + min(answer_s, self.margin_s))
             return _UNANSWERED  # The step would be over before all could be asked for it.
         due_s = top.wait_s(now, step)
         overdue_at = now + due_s + top.period_s / 2 + steps.OVERDUE_S
@@ -132,7 +134,7 @@ class Cover:
                 member.ask(wire.Reserve(shards))
             return crowded
         needed = math.ceil(count * len(wanted) / most) if most else 1
-        roster.wanted_donors = max(roster.wanted_donors, needed + 1, len(roster.donors) + 1)
+        roster.want_donors(max(needed, len(roster.donors)) + 1)
         reason = _shortage(choice.shape, len(wanted), most, needed)
         if not roster.is_exhausted(now):
             return Wait(reason, max(self.patience_s, FIRST_ANSWER_S))
@@ -169,7 +171,7 @@ class Cover:
             if len(set().union(*holds.values())) == len(choice.shape.sizes):
                 return choice._replace(step=step, holds=holds, shared=True)
         if any(found.values()):  # The rest of those stripes is with other members.
-            roster.wanted_donors = max(roster.wanted_donors, len(roster.donors) + 1)
+            roster.want_donors(len(roster.donors) + 1)
         return None
 
 

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import WARM_S
@@ -16,6 +18,15 @@ _LINGER_S = 0.3
 """Ending hundreds of streams stalls the process's other threads, so it waits for the admission."""
 
 
+class Listener(NamedTuple):
+    """The pull under way."""
+
+    request_turn: Callable[[float], None]
+    """Asks for a turn within so many seconds."""
+    is_flowing: Callable[[], bool]
+    """Whether blocks are due, so that a turn comes soon whatever the donors say."""
+
+
 class Dialer:
     """Opens and keeps the links to donors. The puller that uses it closes it.
 
@@ -25,7 +36,8 @@ class Dialer:
     def __init__(self, credentials: Credentials, jumps: bool = False) -> None:
         self._credentials, self._jumps = credentials, jumps
         self.background = Background("swarmfill-puller")
-        self.on_news: Callable[[], None] | None = None
+        self.listener: Listener | None = None
+        self._bell = self.background.bell(self._news)
         self.find_way_back: FindWayBack | None = None
         self._links: dict[str, DonorLink] = {}
         self._early: dict[str, DonorLink] = {}
@@ -56,23 +68,31 @@ class Dialer:
             if not early.is_sound:
                 early.close()
         if not link or link.error:
-            link = DonorLink(address, self._credentials, self._jumps, self._news, single)
+            link = self._link_to(address, single)
             self._links[address], link.find_way_back = link, self.find_way_back
         return link
 
     def close(self) -> None:
         self.background.close(after_s=_LINGER_S if self._links else 0.0)
 
-    def _news(self) -> None:
-        if self.on_news:
-            self.on_news()
+    def announce(self, delay_s: float) -> None:
+        """Asks for a turn from any thread."""
+        with contextlib.suppress(RuntimeError):  # The loop has been closed.
+            self.background.call(lambda: self.listener and self.listener.request_turn(delay_s))
+
+    def _link_to(self, address: str, single: bool) -> DonorLink:
+        return DonorLink(address, self._credentials, self._jumps, self._news, self._bell, single)
+
+    def _news(self, is_routine: bool = False) -> None:
+        if (listener := self.listener) and not (is_routine and listener.is_flowing()):
+            listener.request_turn(0.0)
 
     async def _warm(self, addresses: list[str], on_sized: Callable[[int], object]) -> None:
         """Tries again for those that are not up yet, but warms no address twice."""
         for wait_s in _REDIAL_S:
             for address in addresses:
                 if not (link := self._early.get(address)) or (link.error and not link.name):
-                    link = DonorLink(address, self._credentials, self._jumps, self._news, False)
+                    link = self._link_to(address, False)
                     self._early[address], link.warms_among = link, len(addresses)
                     link.on_sized = on_sized
             await asyncio.sleep(wait_s)

@@ -9,7 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 
@@ -37,6 +37,10 @@ FindWayBack = Callable[[str, Callable[[str, float], None]], None]
 it. The answer may come on any thread, and its address is empty if there is none."""
 
 
+class OnNews(Protocol):
+    def __call__(self, is_routine: bool = False) -> None: ...
+
+
 class DonorLink:
     """A `Line`. Make it on its event loop. `send` and `close` may be called from any thread.
 
@@ -48,7 +52,8 @@ class DonorLink:
         address: str,
         credentials: Credentials,
         jumps: bool,
-        on_news: Callable[[], None],
+        on_news: OnNews,
+        bell: int,
         single: bool,
     ) -> None:
         self.address, self.jumps, self._on_news = address, jumps, on_news
@@ -56,7 +61,7 @@ class DonorLink:
         self.rtt_s = math.inf
         self.error: Exception | None = None
         self.instead: tuple[str, ...] = ()
-        self._inflow = Inflow()
+        self._inflow, self._bell = Inflow(), bell
         self.key = self._inflow.key
         self._endpoint: tuple[str, int] | None = None
         self._link: Link | None = None
@@ -68,7 +73,8 @@ class DonorLink:
         self._is_called_back = False
         self.warm_rate, self._dialed_at, self._unanswered = 0.0, time.monotonic(), 0
         self._sink: _native.Sink | None = None
-        self._inbox: deque[tuple[wire.Answer, bytes]] = deque(maxlen=_MAX_UNREAD)
+        self._inbox: deque[tuple[wire.Answer, bytes, float]] = deque(maxlen=_MAX_UNREAD)
+        self._last: dict[type, wire.Answer] = {}
         self._outbox: deque[wire.Request] = deque()
         self._loop, self._thread = asyncio.get_running_loop(), threading.get_ident()
         self._task = asyncio.create_task(self._run(credentials, single))
@@ -93,7 +99,14 @@ class DonorLink:
         self._on_loop(self._flush)
 
     def receive(self) -> list[tuple[wire.Answer, bytes]]:
-        return [self._inbox.popleft() for _ in range(len(self._inbox))]
+        answers = []
+        while self._inbox:
+            answer, payload, came_at = self._inbox.popleft()
+            if isinstance(answer, wire.Reached):  # Its step has gone on while it lay here.
+                age_s = answer.age_s + time.monotonic() - came_at
+                answer = msgspec.structs.replace(answer, age_s=age_s)
+            answers.append((answer, payload))
+        return answers
 
     def widen(self, count: int) -> bool:
         self._wanted_at = time.monotonic()
@@ -103,6 +116,9 @@ class DonorLink:
         if sink is not self._sink:
             self._sink = sink
             self._inflow.inlet.expect(sink, source)
+
+    def ring_at(self, whole_bytes: int) -> None:
+        self._inflow.inlet.ring_at(self._bell, whole_bytes)
 
     def close(self) -> None:
         self.error = self.error or ConnectionAbortedError("the link was closed")
@@ -209,9 +225,9 @@ class DonorLink:
                 elif isinstance(answer, wire.Sized):
                     self.on_sized(answer.own_bytes)
                 elif not isinstance(answer, wire.Ping):
-                    self._inbox.append((answer, payload))
-                    if not isinstance(answer, wire.Taken):  # These are many, and can await a tick.
-                        self._on_news()
+                    self._inbox.append((answer, payload, time.monotonic()))
+                    self._on_news(wire.is_routine(answer, self._last.get(type(answer))))
+                    self._last[type(answer)] = answer
         finally:
             pinger.cancel()
             link.abort()

@@ -38,6 +38,9 @@ _LAG_S = 3.0
 _PRICE, _WASTE = 4, 0.025
 """A second copy of a shard must save `_PRICE` times as long as its bytes take. Once `_WASTE` of the
 state has come twice, it must also halve the wait."""
+_DIP_S = 0.05
+"""Donors that share the joiner's link take turns at it for about so long."""
+_AGAIN_S = 0.001
 _SECOND_TRY_S = 0.05
 """A donor that refuses its stripe is asked once more, since its room may be about to come free."""
 _RAMP_RTTS, _RAMP_S = 9, 1.0
@@ -64,6 +67,8 @@ class Planner:
         """For how long those who hold a bound step must seem too slow before it counts as lost."""
         self._slow_since, self._seems_slow = math.inf, False
         self._bound = self._kept = False
+        self._has_let_go = False
+        """This turn has freed a part group, which may need another."""
         self._stripes: dict[str, Sequence[int]] = {}
         self._second_tries: dict[str, tuple[float, Sequence[int]]] = {}
         self._free = sorted((self._shape.part_group_bytes[each], each) for each in ledger.free)
@@ -127,6 +132,26 @@ class Planner:
         terms = self._sink, self._kept, self.theirs
         return {each.name: order for each in donors if (order := each.order(*terms))}
 
+    def pause(self) -> dict[str, wire.Order]:
+        """Stands for `plan` while the pull is held."""
+        return {name: order for name, d in self.donors.items() if (order := d.pause(self._sink))}
+
+    def next_turn(self) -> tuple[dict[str, int], float]:
+        """When to plan again: once any of these donors has sent so much more, or else at that time.
+
+        No other turn is needed unless a donor says something.
+        """
+        now, flowing = self._now, self._ledger.attached and self.theirs is not None
+        busy = [each for each in self.donors.values() if each.queue and flowing]
+        marks = {each.name: each.awaited_bytes for each in busy}
+        times = [each.flow.late_at(now, marks[each.name]) for each in busy if each.is_sending]
+        times += (each.rests_until for each in self.donors.values())
+        times += (at for at, _ in self._second_tries.values())
+        times += [now + _AGAIN_S] * self._has_let_go
+        self._intake.due_at = min((at for at in times if at > now), default=math.inf)
+        self._has_let_go = False
+        return marks, self._intake.due_at
+
     def lacks_room(self, draft: Draft) -> bool:
         """Whether the shards that nobody holds are more than the donors can still take.
 
@@ -189,6 +214,7 @@ class Planner:
         self._intake.wasted_bytes += size - sum(self._ledger.left[n] for n in shards)
         self._forget(shards, keep=False)
         self._ledger.discard(part_group)
+        self._has_let_go = True
         bisect.insort(self._free, (self._shape.part_group_bytes[part_group], part_group))
 
     # The earliest-finish rule.
@@ -383,6 +409,8 @@ class Planner:
     def _relieve(self, victim: Supplier) -> None:
         """Moves a slow donor's late shards to other donors, even if some bytes then come twice."""
         deadline_s, now = min(_MARGIN * self.finish_s, _LAG_S), self._now
+        if victim.fills_inlet:  # What it loses of the joiner's link, the others gain.
+            deadline_s += min(deadline_s, SOLO_S) + _DIP_S
         spared, behind_bytes = set[Draft](), 0
         if victim.end_s() <= deadline_s:
             return
@@ -393,12 +421,12 @@ class Planner:
             if draft not in spared and shard in victim.holds:
                 thieves = (each for each in others if self._can_send(each, draft, shard))
                 thief = min(thieves, key=lambda d: d.arrival_s(now, draft, shard), default=None)
-                if not thief:
-                    self._take_over(draft, end_s, others)
-                elif shard in victim.queue and self._pays(
-                    end_s, thief.arrival_s(now, draft, shard), self._ledger.left[shard]
-                ):
+                soon_s = thief.arrival_s(now, draft, shard) if thief else math.inf
+                pays = shard in victim.queue and self._pays(end_s, soon_s, self._ledger.left[shard])
+                if thief and pays:
                     self._move(draft, shard, victim, thief)
+                elif not thief or soon_s > _LAG_S:  # Two slow donors may hold each other's spares.
+                    self._take_over(draft, end_s, others)
             if shard in victim.queue or shard in victim.planned:
                 spared.add(draft)
                 behind_bytes += self._ledger.left[shard]

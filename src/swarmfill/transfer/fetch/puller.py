@@ -1,17 +1,15 @@
-"""Drives pulls over real links: ticks on an event loop, and tasks on the caller's thread."""
+"""The blocking calls that pull a state, or a part or a fact of it, over real links."""
 
 from __future__ import annotations
 
 import secrets
-import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Self, TypeVar
 
-from swarmfill import shortage
 from swarmfill.bulk import streams
-from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch, Misloaded
+from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.state import condition
@@ -19,7 +17,8 @@ from swarmfill.state.layout import Description, State
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.dialer import Dialer
-from swarmfill.transfer.fetch.join import PATIENCE_S, Calls, Join, Task
+from swarmfill.transfer.fetch.drive import Drive
+from swarmfill.transfer.fetch.join import PATIENCE_S, Calls, Join
 from swarmfill.transfer.fetch.part import Fetched, PartPull
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Line, Terms
@@ -30,90 +29,13 @@ from swarmfill.transfer.fetch.whole import Whole
 from swarmfill.transfer.fetch.witness import Describing, Fetching, Witnessing
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.state_reader import StateReader
-from swarmfill.transfer.ticks import Coalesced
 from swarmfill.transfer.versions import Versions
 from swarmfill.transfer.wire import unpack_description
 
-T = TypeVar("T")
 J = TypeVar("J", bound=Join)
 AnyState = State | dict[Any, Any] | list[Any]
 AnyCredentials = Credentials | Path | str
 OnPinned = Callable[[bytes, int, Sequence[str], int], None]
-
-_TICK_S = (0.002, 0.01)
-"""The shortest and the longest tick. Ticks are short at a pull's start and end."""
-_STREAM_BYTES = 8 << 20
-"""The address space for one stream's thread, its margin and its buffers."""
-
-
-class Drive(Generic[J]):
-    """One pull under way."""
-
-    def __init__(self, join: J, dialer: Dialer, on_wait: Callable[[], object] = bool) -> None:
-        self.join, self._dialer, self._on_wait = join, dialer, on_wait
-        self._turn = threading.Condition()
-        self._began, self._closed = join.now, False
-        # As an attribute it would be a cycle, which keeps the load's buffers until a collection.
-        ticking = Coalesced(self._tick, rest=1)
-        dialer.on_news = ticking.request
-        dialer.background.call(ticking.request)
-
-    def run(self, task: Task[T]) -> T:
-        """A shortage refuses a pull of a known run, since a repair then reverts and tries again."""
-        try:
-            return self._run(task)
-        except Exception as error:
-            if self.join.roster.terms.run is None or not shortage.is_shortage(error):
-                raise
-            cause = f"this worker is short of memory or descriptors ({error!r})"
-            raise JoinRefused(cause, self.join.changed) from error
-
-    def _run(self, task: Task[T]) -> T:
-        self._dialer.background.owner.require()
-        resume, value = task.send, None
-        while True:
-            with self._turn:
-                try:
-                    while (work := resume(value)) is None:
-                        self._on_wait()
-                        self._require_room_for_streams()
-                        self._turn.wait()
-                        resume, value = task.send, None
-                except StopIteration as end:
-                    result: T = end.value
-                    return result
-            resume, value = _outcome(task, work)
-
-    def _require_room_for_streams(self) -> None:
-        """Raises if no address space is left for streams, or the donors would be blamed."""
-        lost, self.join.lost_streams = self.join.lost_streams, False
-        if lost and self.join.roster.terms.run is not None:
-            shortage.require_addresses(_STREAM_BYTES)
-
-    def close(self) -> None:
-        """Once this returns, nothing writes to the state."""
-        with self._turn:
-            self._closed = True
-            self.join.close()
-        self._dialer.on_news = None
-
-    def _tick(self) -> float | None:
-        if (rest_s := self.join.now + self.join.least_tick_s - time.monotonic()) > _TICK_S[0]:
-            return rest_s
-        with self._turn:
-            if self._closed:
-                return None
-            self.join.tick(now := time.monotonic())
-            self._turn.notify()
-            leisure_s = min(now - self._began, self.join.finish_s)
-        return min(_TICK_S[0] + leisure_s / 100, _TICK_S[1])
-
-
-def _outcome(task: Task[T], work: Callable[[], Any]) -> tuple[Callable[[Any], Any], Any]:
-    try:
-        return task.send, work()
-    except Exception as error:
-        return task.throw, error
 
 
 class Puller:
@@ -124,7 +46,7 @@ class Puller:
     copy is enough once the group has stopped, and training waits if nothing else fits. With a
     `state_reader`, other joiners are served at the `address` if the donors are too slow for all.
     One that `trains` refuses the workers of a release whose group it could not join. `on_wait` is
-    called many times a second while a pull waits, and may end it by raising.
+    called several times a second while a pull waits, and may end it by raising.
     """
 
     def __init__(
@@ -169,6 +91,11 @@ class Puller:
         if self._dialer.background.owner.is_here:
             self.end()
             self._dialer.close()
+
+    def wake(self) -> None:
+        """Has a rolling pull's `fetch` return, since its caller has news. Safe on any thread."""
+        if drive := self._drive:
+            drive.wake()
 
     def end(self) -> None:
         """Ends the pull under way. The links stay open."""

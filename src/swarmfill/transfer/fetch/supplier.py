@@ -14,8 +14,9 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.steps import Position
 
-COVER_S = 0.25
-"""Orders run up to so far ahead of the link, since a donor copies nothing during `apply`."""
+COVER_S = 0.7
+"""Orders run up to so far ahead of the link. A donor copies nothing during `apply`, and the joiner
+orders nothing while its program holds the interpreter's lock, as it does to load a library."""
 _SLOW_RATE = 20e6
 _SITE_S = 0.0015
 _STUCK_S = 0.03
@@ -43,7 +44,7 @@ class Offer(NamedTuple):
 class Supplier:
     def __init__(self, name: str, offer: Offer, intake: Intake, ledger: Ledger) -> None:
         self.name, self.offer, self._ledger = name, offer, ledger
-        self.flow = Flow(offer.reading, intake)
+        self.flow, self._intake = Flow(offer.reading, intake), intake
         self.queue: dict[int, Draft] = {}
         """The shards that it has been ordered to send. They may be on their way."""
         self.planned: dict[int, Draft] = {}
@@ -106,6 +107,21 @@ class Supplier:
     def is_hungry(self) -> bool:
         """Whether to order more. A small shortfall is ignored, so that there are fewer orders."""
         return self.appetite_bytes > self.flow.window_bytes / 5
+
+    @property
+    def is_sending(self) -> bool:
+        """Whether it has orders that wait for no step."""
+        return any(each not in self.awaited for each in self.queue.values())
+
+    @property
+    def awaited_bytes(self) -> int:
+        """How much more may come before it needs new orders."""
+        flow, due_bytes = self.flow, self.due_bytes if self.is_sending else self._waiting_bytes
+        window_part = flow.window_bytes / (8 if flow.meter.ramping else 6)
+        apply_s = self.offer.position.apply_s if self.offer.position else 0.0
+        spare_bytes = window_part + max(0, due_bytes - flow.window_bytes - flow.rate * apply_s) / 3
+        # It may be short of room, and must then be given more before it runs dry.
+        return round(min(spare_bytes, max(due_bytes / 2, min(due_bytes, 4 * BLOCK_BYTES))))
 
     @property
     def partial(self) -> bool:
@@ -215,7 +231,8 @@ class Supplier:
             self._due_at = math.inf
         self._overdue_s = now - self._due_at
         gap_s = position.gap_s(now) if position else 0.0
-        cover_s = min(COVER_S, flow.meter.busy_s / 2, max(finish_s / 4, gap_s))
+        cover_s = min(flow.meter.busy_s / 2, max(finish_s / 4, gap_s))
+        cover_s = min(cover_s + self._intake.late_s, COVER_S)
         self.ahead_bytes = flow.window_bytes
         if not flow.young:
             self.ahead_bytes += flow.rate * cover_s
@@ -322,6 +339,13 @@ class Supplier:
         self.flow.told, self._drops, self._recalls = steering, set(), []
         self._ordered_blind, layout = blind, self._ledger.shape.layout
         return wire.Order(sink, layout, steering, takes, drops, recalls, sends, blind)
+
+    def pause(self, sink: int) -> wire.Order | None:
+        """Stops its streams until the next order."""
+        if not (self.queue and self.flow.told.window_bytes):
+            return None
+        self.flow.told = self.flow.told._replace(window_bytes=0)
+        return wire.Order(sink, self._ledger.shape.layout, self.flow.told)
 
     def _take(
         self, draft: Draft, wanted: list[int], kept: bool, turns: Mapping[int, int]

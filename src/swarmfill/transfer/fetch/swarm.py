@@ -295,7 +295,11 @@ class SwarmPlanner(Planner):
             # With no crowd to relieve, a near member is as good a source as a near standby.
             is_faster = self._import_rate > rate or not any(d.partial for d in near)
         else:  # A second crossing would hold up the part groups that have yet to cross once.
-            is_faster = self._import_rate > _PATIENCE * rate and not awaited
+            margin: float = _PATIENCE
+            if self._import_bytes < self._shape.shard_bytes:  # Its rate is only a guess.
+                is_new = any(d.owed_bytes and d.flow.meter.busy_s < _SLOWER_S for d in givers)
+                margin = math.inf if is_new else _SLOWER
+            is_faster = self._import_rate > margin * rate and not awaited
         late = [n for n in free if n in awaited and self._is_late(n, near)]
         idle = sum(not each.owed_bytes for each in self.importers)
         return late[:idle] + [n for n in free if is_faster and n not in awaited]

@@ -291,4 +291,4 @@ class Vote:
 
     def _is_late(self, now: float, least_s: float) -> bool:
         """Whether the vote is overdue. The first ballot shows how much time hashing needs."""
-        return now - self._began > least_s + 3 * (self._first_s or 0.0)
+        return self._roster.alarm.is_past(self._began + least_s + 3 * (self._first_s or 0.0), now)

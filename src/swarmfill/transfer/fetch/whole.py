@@ -116,6 +116,7 @@ class Whole(Join):
             if isinstance(found, Choice):
                 if found.shared or cover.halted is not None or self.now - since >= delay_s:
                     return found
+                self._alarm.set(since + delay_s)
             elif self.now - since >= limit_s or self.now - began > max(
                 join.ROOM_S, self.patience_s
             ):
@@ -161,6 +162,7 @@ class Whole(Join):
             self._renew_stay(choice.step)
         vote.poll(self.now)  # Likewise ahead of the orders, so that a held step is hashed too.
         outline, planner.theirs = yield from self._open(choice, compares)
+        self._alarm.set()
         if compares and not (yield from self._matches(outline, vote)):
             if not self._cover.compares:
                 raise Restart(f"step {choice.step} was described wrongly")
@@ -238,6 +240,7 @@ class Whole(Join):
             planner.theirs = yield from outside(lambda: self._target.own_hashes(shards))
             self._unfit |= planner.donors.keys() - {*vote.backers}
             planner.bind(ledger.redo(WHOLE, wrong), {}, bool(self._choice and self._choice.holds))
+            self._alarm.set()
         if not (yield from self._matches(outline, vote)):
             raise Restart(f"what came of step {ledger.step} is not what its witnesses hold")
         if not self._reuse:

@@ -48,7 +48,7 @@ class Witnessing(Join):
                 first_at = self.now if first_at is None else first_at
                 patience_s = VOTE_WAIT_S + 3 * (first_at - began)
                 wanted = min(count, max(roster.proven_count, len(proven_members)))
-                if len(roots) >= wanted or self.now - first_at > patience_s:
+                if len(roots) >= wanted or self._alarm.is_past(first_at + patience_s, self.now):
                     return step, roots[:count]
             elif waited_s > FIRST_ANSWER_S or (
                 waited_s > self._patience_s() and not proven_members

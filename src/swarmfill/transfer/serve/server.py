@@ -172,11 +172,11 @@ class ShardServer:
                 session.request.join, outlet, order.sink, order.layout
             )
         if order.steering:
-            allowed_bytes, width, rate = order.steering
+            window_bytes, width, rate = order.steering
             rate = min(rate, self.most_rate) * session.tuned
             if order.blind and (session.beside or self._crowd() > _FEW_JOINERS):
-                allowed_bytes = 0  # It will most likely get these shards from somebody nearer.
-            session.steer(Steering(allowed_bytes, width, rate))
+                window_bytes = 0  # It will most likely get these shards from somebody nearer.
+            session.steer(Steering(window_bytes, width, rate))
         self.orders.order(account, order, now)
         for take in order.takes:
             if take.kept:

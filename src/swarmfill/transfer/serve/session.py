@@ -62,7 +62,7 @@ class Session:
         if self.outlet:
             rate = min(steering.rate or math.inf, self.throttle.rate)
             self.outlet.steer(
-                steering.allowed_bytes, steering.width, rate if rate < math.inf else 0.0
+                steering.window_bytes, steering.width, rate if rate < math.inf else 0.0
             )
 
     def observe(self, now: float, path: Path | None) -> None:

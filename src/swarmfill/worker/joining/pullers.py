@@ -72,6 +72,7 @@ class Pullers:
             wall=self._wall,
             on_wait=on_wait,
         )
+        self._sidecar.on_news = self.current.wake
         return self.current
 
     def open_asker(self, run: bytes | None) -> Puller:
@@ -82,6 +83,7 @@ class Pullers:
     def release(self) -> None:
         puller, self.current = self.current, None
         if puller:
+            self._sidecar.on_news = bool
             puller.close()
 
     def drop_dialer(self) -> None:

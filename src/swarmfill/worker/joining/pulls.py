@@ -8,9 +8,10 @@ from collections.abc import Callable
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Progress, Puller
+from swarmfill.transfer.fetch.drive import Drive
 from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.part import Fetched
-from swarmfill.transfer.fetch.puller import Drive, OnPinned
+from swarmfill.transfer.fetch.puller import OnPinned
 from swarmfill.transfer.fetch.rolling import Rolling, Unrollable
 from swarmfill.transfer.fetch.setbacks import Setbacks
 from swarmfill.transfer.fetch.spare import SpareTarget

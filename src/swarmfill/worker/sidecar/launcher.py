@@ -63,6 +63,7 @@ class Launcher:
         self.was_interrupted = False
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
+        self.on_news: Callable[[], object] = bool
         self._follows = 0
         self._unapplied, self._cap_bytes = deque[tuple[int, int]](), math.inf
         """The step and the size of each update that waits."""
@@ -344,6 +345,7 @@ class Launcher:
                             self._unapplied.append((news.step, len(news.payload)))
                         self._steer_pull(news, follows)
                         self._news.put((follows, news))
+                        self.on_news()
                 del news  # An update must not outlive its step here.
         self._parting_copies.put(None)
         _hang_up(self._commands)  # The sidecar then ends, if it has not, and the lifeline says why.
