@@ -1135,6 +1135,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`doctor` took the worker on its own host for a measure of that host's links](doctor-measures-the-worker-beside-it.md) | Fixed |
 | 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
 | 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
+| 3 | [A crowd's joiners dismissed their witnesses as far peers, and were refused](far-members-dismissed-as-peers.md) | Fixed |
 | 3 | [A hung standby could keep a joiner's orders for good](hung-standby-keeps-its-orders.md) | Fixed |
 | 3 | [A proposer whose link crawled held up a run of small updates, and was not named](slow-proposer-of-small-updates.md) | Fixed |
 | 3 | [A tuned port keeps the old gateway if its follower was killed](killed-follower-leaves-a-stale-copy.md) | Open |
@@ -1156,7 +1157,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner could ask neither a slow peer nor the members](passed-over-peer-blocks-imports.md) | Fixed |
 | 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
-| 4 | [A joiner with many cores pulls more bytes twice](many-cores-waste-more-of-a-pull.md) | Open |
+| 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Limit |
 | 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
 | 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
