@@ -1,18 +1,22 @@
-"""Times a join of the real job, a large model under streaming DiLoCo, beside plain TCP.
+"""Times a replacement in the real job, a large model under streaming DiLoCo, beside plain TCP.
 
     python -m benchmarks.real --billions 6.7
     python -m benchmarks.real --billions 3 --links scenarios/full.json --hosts tuned
 
 With `--links`, the joiner and its donors are those of the scenario's first join. Without, there is
-one donor on loopback. The clock starts before the joiner builds its adapter. Each worker needs
-about 7 GB for a billion parameters. The result is one line of JSON, and a run fails unless all
-workers end with the same state.
+one donor on loopback. Each worker needs about 7 GB for a billion parameters. The result is one line
+of JSON, and a run fails unless all workers end with the same state.
+
+The clock starts with the joiner's process. The roofline is the longer of the links' packed bound
+and the program's own start, which is timed in a process that never joins. With `--start imported`,
+the clock starts before the joiner builds its adapter.
 """
 
 import argparse
 import contextlib
 import itertools
 import json
+import os
 import random
 import statistics
 import sys
@@ -28,7 +32,6 @@ from benchmarks.real.site import Site, open_site
 from swarmfill.net.authority import throwaway_run
 
 Json = dict[str, Any]
-TRAINER = Path(__file__).with_name("trainer.py")
 SETTLE_S = 1.5
 LAST_STEPS = 3
 
@@ -39,7 +42,12 @@ class Worker:
     def __init__(self, site: Site, host: str, python: str, job: Json) -> None:
         self._host = host
         jobs = (json.dumps(job | {"rank": rank}) for rank in range(job["ranks"]))
-        self._ranks = [site.start(host, [python, "-P", str(TRAINER), each]) for each in jobs]
+        cores = ["taskset", "-c", ",".join(map(str, job["cores"]))]
+        program = [python, "-m", "benchmarks.real.start"]
+        self._ranks = [
+            site.start(host, ["env", f"LOCAL_RANK={rank}", *cores, *program, each])
+            for rank, each in enumerate(jobs)
+        ]
 
     def tell(self, order: object) -> None:
         for rank in self._ranks:
@@ -49,6 +57,10 @@ class Worker:
         if not (line := self._ranks[0].stdout.readline()):
             sys.exit(f"{self._host} ended with status {self._ranks[0].wait()}.")
         return json.loads(line)
+
+    def wait(self) -> None:
+        for rank in self._ranks:
+            rank.wait()
 
     def cpu_s(self) -> float:
         """The processor time that the trainer and its sidecar have used."""
@@ -67,11 +79,12 @@ class Worker:
 
 
 class Group:
-    """The donors, which train from the start, and a joiner that waits for its order."""
+    """The donors, which train from the start, and the joiner's job."""
 
     def __init__(self, site: Site, options: argparse.Namespace, folder: Path) -> None:
         hosts = [*site.donors, site.joiner]
-        credentials, workers = throwaway_run(folder, hosts), []
+        credentials, self.donors = throwaway_run(folder, hosts), []
+        cores, own = sorted(os.sched_getaffinity(0)), options.joiner_cores
         for index, host in enumerate(hosts):
             joins = host == site.joiner
             config = {
@@ -82,11 +95,28 @@ class Group:
                 "reuse_state": not joins,
             }
             job = vars(options) | {"name": host, "config": config, "folder": str(folder)}
-            job |= {"founders": 0} if joins else {"founders": len(site.donors), "ranks": 1}
-            workers.append(Worker(site, host, options.python, job))
-        *self.donors, self.joiner = workers
+            if joins:
+                self._site, self._job = site, job | {"founders": 0, "cores": cores[-own:]}
+                continue
+            job |= {"founders": len(site.donors), "ranks": 1, "start": "imported", "pause_s": 0}
+            job["cores"] = cores[: -own or None]
+            self.donors.append(Worker(site, host, options.python, job))
+        self.imported_joiner = self.joiner("imported") if options.start == "imported" else None
+        workers = filter(None, [*self.donors, self.imported_joiner])
         self.needed_bytes = max(worker.hear()["needed_bytes"] for worker in workers)
         """For a worker's state and model."""
+
+    def joiner(self, start: str) -> Worker:
+        job = self._job | {"start": start}
+        job["store"] = f"{job['folder']}/ranks-{start}"
+        return Worker(self._site, job["name"], job["python"], job)
+
+    def own_start_s(self) -> float:
+        """Until the program would build its adapter."""
+        began_s = time.monotonic()
+        ready_s = (alone := self.joiner("alone")).hear()["ready_s"]
+        alone.wait()
+        return ready_s - began_s + self._job["pause_s"]
 
     def start(self, quiet_s: float) -> None:
         """Founds the run, and lets it show its usual step and its usual processor time."""
@@ -142,7 +172,7 @@ class Step(NamedTuple):
 
 def time_transfer(site: Site, options: argparse.Namespace, folder: Path) -> Json:
     group, result = Group(site, options, folder), {}
-    joiner, members = group.joiner, group.donors
+    members, joiner = group.donors, group.imported_joiner
     with contextlib.ExitStack() as stack:
         if not options.cold:
             spare_bytes = group.needed_bytes * (len(members) + 1) // 10
@@ -151,33 +181,48 @@ def time_transfer(site: Site, options: argparse.Namespace, folder: Path) -> Json
             with memory.held(group.needed_bytes * len(members)) as donors_rate:
                 result["first_touch_gb_per_s"] = min(rate, donors_rate) / 1e9
         group.start(options.quiet_s)
+        if not joiner:
+            result["own_start_s"] = group.own_start_s()
 
-    asked_s, donors_cpu_s, joiner_cpu_s = time.monotonic(), group.donors_cpu_s(), joiner.cpu_s()
-    if options.prepare_s:
-        joiner.tell("prepare")
-        time.sleep(options.prepare_s)
+    asked_s, donors_cpu_s = time.monotonic(), group.donors_cpu_s()
+    joiner_cpu_s = joiner.cpu_s() if joiner else 0.0
     psutil.cpu_percent()
-    joiner.tell("checkpoint" if options.checkpoint else "enter")
+    if joiner:
+        joiner.tell("enter")
+    else:
+        joiner = group.joiner(options.start)
     join = joiner.hear()
-    state_gb, ended_s = join["state_bytes"] / 1e9, join["returned_s"]
+    timeline = {name: at_s - asked_s for name, at_s in join["timeline_s"].items()}
+    state_gb, ended_s = join["state_bytes"] / 1e9, join["timeline_s"]["returned"]
     serving_s = group.donors_cpu_s() - donors_cpu_s - group.usual_cores * (ended_s - asked_s)
+    if not group.imported_joiner:
+        joiner_cpu_s = join["own_cpu_s"]  # Most of its main thread's time goes to the imports.
     result |= {
+        "join_s": timeline["returned"] - timeline["constructor"],
         "state_gb": state_gb,
         "wire_share": join["wire_bytes"] / join["state_bytes"],
+        "wasted_share": join["wasted_bytes"] / join["state_bytes"],
         "bound_s": site.bound_s(join["state_bytes"]),
-        "join_s": ended_s - join["called_s"],
-        "timeline_s": join["timeline_s"],
+        "packed_bound_s": site.bound_s(join["wire_bytes"]),
+        "timeline_s": timeline,
         "machine_busy": psutil.cpu_percent() / 100,
         "joiner_cpu_s_per_gb": (joiner.cpu_s() - joiner_cpu_s) / state_gb,
         "donors_cpu_s_per_gb": serving_s / state_gb,
     }
+    first = {}
     if not options.checkpoint:
         members, counted = [*members, joiner], joiner.hear()
         result["syncs_until_counted"] = counted["syncs"]
         result["until_counted_s"] = counted["at_s"] - ended_s
         result["until_commit_says_so_s"] = counted["seen_s"] - ended_s
         ended_s = counted["seen_s"]
-    return result | group.stop(members, asked_s, ended_s)
+        if not group.imported_joiner:
+            first = {
+                "start_to_member_s": timeline["admit"],
+                "start_to_counted_s": counted["at_s"] - asked_s,
+                "roofline_s": max(result["own_start_s"], result["packed_bound_s"] or 0),
+            }
+    return first | result | group.stop(members, asked_s, ended_s)
 
 
 def rounded(value: Any) -> Any:
@@ -197,18 +242,24 @@ def parse_arguments() -> argparse.Namespace:
     add("--parts", type=int, default=100)
     add("--bits", type=int, default=4)
     add("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
-    add("--lora", action="store_true", help="freeze the model, and train small adapters")
+    add("--model", default="llama", choices=["llama", "shapes"], help="`llama` needs Transformers")
+    add("--lora", action="store_true", help="freeze the `shapes`, and train small adapters")
     add("--ranks", type=int, default=1, help="shard the joiner's model over so many, with FSDP2")
     add("--threads", type=int, default=4, help="PyTorch's, in each worker")
     add("--step-s", type=float, default=0.4)
-    add("--prepare-s", type=float, default=0, help="call `prepare` so long before the join")
+    add("--start", default="prepared", choices=["prepared", "unprepared", "imported"])
+    add("--pause-s", type=float, default=0, help="more of the program's start, as for its GPUs")
+    add("--joiner-cores", type=int, default=0, help="keep so many cores to the joiner alone")
     add("--quiet-s", type=float, default=3, help="for the usual step; a round takes 40")
     add("--checkpoint", action="store_true", help="time a checkpoint to TMPDIR, and no join")
     add("--cold", action="store_true", help="do not have the host supply the memory beforehand")
     add("--no-plain-tcp", dest="plain_tcp", action="store_false")
     add("--seed", type=int, default=random.getrandbits(32), help="of the weights")
     add("--python", default=sys.executable, help="the workers', to time another version")
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.model = "shapes" if options.lora else options.model
+    options.start = "imported" if options.checkpoint else options.start
+    return options
 
 
 def main() -> None:

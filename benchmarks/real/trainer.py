@@ -1,6 +1,6 @@
 """One worker of the real job. It uses only the public API, so that any release can run it.
 
-The model has the shapes of Llama. The trainer stands for a GPU: it sleeps through most of each
+The model is Hugging Face's Llama, or only has its shapes. The trainer stands for a GPU: it sleeps through most of each
 step, and its optimizer moves a hundredth of the weights. The weights and the outer momentum are
 normal noise, which packs as those of a run under way do.
 """
@@ -9,6 +9,7 @@ import itertools
 import json
 import math
 import os
+import resource
 import select
 import sys
 import time
@@ -65,6 +66,13 @@ def build_model(job, dtype, device):
     layer = 4 * [(width, width)] + 3 * [(hidden, width)] + 2 * [(width,)]
     in_layers = job["billions"] * 1e9 - 2 * VOCABULARY * width
     depth = max(1, round(in_layers / sum(torch.Size(shape).numel() for shape in layer)))
+    if job["model"] == "llama":
+        from transformers import LlamaConfig, LlamaForCausalLM
+
+        sizes = {"hidden_size": width, "intermediate_size": hidden, "num_hidden_layers": depth}
+        with torch.device(device):
+            terms = LlamaConfig(vocab_size=VOCABULARY, **sizes, num_attention_heads=width // 64)
+            return LlamaForCausalLM._from_config(terms, dtype=dtype)
     base = [(VOCABULARY, width), *depth * layer, (VOCABULARY, width)]
     adapters = 8 * depth * [(LORA_RANK, width)] if job["lora"] else []
 
@@ -79,7 +87,7 @@ def shard(model, job):
     from torch.distributed.fsdp import fully_shard  # The import takes a second.
 
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    store, size = f"file://{job['folder']}/ranks", job["ranks"]
+    store, size = f"file://{job['store']}", job["ranks"]
     torch.distributed.init_process_group("gloo", store, rank=job["rank"], world_size=size)
     fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (size,)))
 
@@ -94,13 +102,13 @@ def say(**facts):
 
 
 class Timeline:
-    """Seconds from the call until each event. Its methods take what the library reports."""
+    """When each event came. Its methods take what the library reports."""
 
-    def __init__(self):
-        self._called_s, self._events = time.monotonic(), {}
+    def __init__(self, events):
+        self._events = events
 
     def note(self, event):
-        self._events.setdefault(event, time.monotonic() - self._called_s)
+        self._events.setdefault(event, time.monotonic())
 
     def progressed(self, progress):
         for percent in 1, 10, 50, 90, 99:
@@ -108,10 +116,13 @@ class Timeline:
                 self.note(f"{percent}%")
 
     def end(self, report, phases):
-        events = self._events | {name: self._events["adapter"] + s for name, s in phases.items()}
+        """The library's phases count from its first work, which may be an early pull's."""
+        self.note("returned")
+        began_s = self._events.get("adapter", 0) - phases.get("called", 0)
+        events = self._events | {name: began_s + s for name, s in phases.items()}
         say(
-            called_s=self._called_s,
-            returned_s=time.monotonic(),
+            own_cpu_s=sum(resource.getrusage(resource.RUSAGE_THREAD)[:2]),
+            wasted_bytes=report.wasted_bytes,
             timeline_s=dict(sorted(events.items(), key=lambda each: each[1])),
             state_bytes=report.state_bytes,
             wire_bytes=report.wire_bytes,
@@ -139,7 +150,7 @@ class Watched(StreamingDiLoCo):
 def train(worker, job, model, optimizer, scheme):
     """Trains until the step that the driver names. Returns when each commit ended, and how long
     its optimizer took."""
-    smallest = min((each for each in model if each.requires_grad), key=torch.numel)
+    smallest = min((each for each in model.parameters() if each.requires_grad), key=torch.numel)
     commits, counted, last_step = [(time.monotonic(), 0.0)], False, math.inf
     for _ in worker.batches(range(SAMPLES)):
         # The loading of a batch counts as part of the step, up to a fifth of it.
@@ -162,7 +173,9 @@ def train(worker, job, model, optimizer, scheme):
 
 def found(scheme, job, config, model, noise):
     """All founders start from the same values, so none has to pull them."""
-    noise.fill(model, 0.02)
+    noise.fill(model.parameters(), 0.02)
+    for buffer in model.buffers():
+        buffer.fill_(1)
     synced = (each for name, each in scheme.state.tensors.items() if "synced." in name)
     noise.fill((momentum for _, momentum in synced), 1e-4)
     torch.manual_seed(xxhash.xxh32_intdigest(job["name"].encode()))
@@ -181,21 +194,29 @@ def _digest(array):
     return digest.digest()
 
 
-def main(job):
+def main(job, marks):
+    timeline = Timeline(marks)
+    timeline.note("import adapter")
     torch.set_num_threads(job["threads"])
     torch.manual_seed(job["seed"])
     config, dtype = swarmfill.Config(**job["config"]), getattr(torch, job["dtype"])
     model, noise = build_model(job, dtype, "meta"), Noise(dtype)
-    needed_bytes = sum(each.nbytes + 4 * each.numel() * each.requires_grad for each in model)
+    timeline.note("model")
+    needed_bytes = sum(p.nbytes + 4 * p.numel() * p.requires_grad for p in model.parameters())
     if job["ranks"] > 1:
         shard(model, job)
-    optimizer = Drift([each for each in model if each.requires_grad], noise)
-    say(needed_bytes=needed_bytes)
-    while (order := hear()) == "prepare":
-        swarmfill.prepare(config)
-
-    timeline = Timeline()
-    if order == "checkpoint":
+    optimizer = Drift([each for each in model.parameters() if each.requires_grad], noise)
+    timeline.note("optimizer")
+    if job["start"] == "alone":
+        say(ready_s=time.monotonic())
+        return
+    if job["start"] == "imported":
+        say(needed_bytes=needed_bytes)
+        hear()
+        timeline = Timeline({})
+    time.sleep(job["pause_s"])
+    timeline.note("constructor")
+    if job["checkpoint"] and not job["founders"]:
         path = Path(job["folder"], "state.safetensors")
         timeline.end(checkpoint.pull(config, path, on_progress=timeline.progressed)[0], {})
         hear()  # The driver reads its processor time, and then ends it.
@@ -211,7 +232,3 @@ def main(job):
     with worker:
         commits = train(worker, job, model, optimizer, scheme)
     say(commits=commits, digest=digest_of(() if job["rank"] else scheme.state.tensors.values()))
-
-
-if __name__ == "__main__":
-    main(json.loads(sys.argv[1]))

@@ -282,6 +282,7 @@ PyObject *copy_strided(PyObject *module, PyObject *args);
 PyObject *forms(PyObject *module, PyObject *args);
 PyObject *are_same(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
+PyObject *advise(PyObject *module, PyObject *args);
 PyObject *delete_if_exit_succeeds(PyObject *module, PyObject *args);
 PyObject *send_if_exit_succeeds(PyObject *module, PyObject *args);
 

@@ -1,6 +1,8 @@
 /* Maps and fills large buffers on several threads. One thread is far from the memory's speed. */
 #include "core.h"
 
+#include <sys/mman.h>
+
 enum { MAX_THREADS = 64, PAGE_BYTES = 4096, RUN_BYTES = 2 << 20 };
 
 typedef struct Sweep {
@@ -75,10 +77,12 @@ PyObject *copy_strided(PyObject *module, PyObject *args) {
     return release(&to, &from);
 }
 
-/* Unlike MADV_POPULATE_WRITE, a write takes no lock that the program's own mappings would wait for. */
+/* Unlike MADV_POPULATE_WRITE, a write takes no lock that the program's own mappings would wait for. It
+   only ever replaces a zero by a zero, so others may write the same pages meanwhile. */
 static void map_run(const Sweep *self, size_t start, size_t stop) {
     volatile uint8_t *bytes = self->to->buf, *is_stopped = self->other->buf;
-    for (size_t at = start; at < stop && !*is_stopped; at += PAGE_BYTES) bytes[at] = 0;
+    for (size_t at = start; at < stop && !*is_stopped; at += PAGE_BYTES)
+        __atomic_compare_exchange_n(bytes + at, &(uint8_t){0}, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
 }
 
 PyObject *map_pages(PyObject *module, PyObject *args) {
@@ -88,4 +92,15 @@ PyObject *map_pages(PyObject *module, PyObject *args) {
     if (stop.len) run(&(Sweep){map_run, &pages, &stop}, threads);
     else PyErr_SetString(PyExc_ValueError, "the flag is one byte");
     return release(&pages, &stop);
+}
+
+PyObject *advise(PyObject *module, PyObject *args) {
+    Py_buffer pages;
+    int advice;
+    if (!PyArg_ParseTuple(args, "w*i", &pages, &advice)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    if (pages.len) madvise(pages.buf, pages.len, advice);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&pages);
+    Py_RETURN_NONE;
 }

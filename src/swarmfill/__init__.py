@@ -17,11 +17,12 @@ from swarmfill.errors import (
     UnsupportedValue,
     WorkerClosed,
 )
+from swarmfill.outer.early_state import prepare
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Parts
 from swarmfill.transfer import Progress
 from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
-from swarmfill.worker.api import Standby, Worker, found, join, prepare, restore, standby
+from swarmfill.worker.api import Standby, Worker, found, join, restore, standby
 from swarmfill.worker.joining.preparation import Preparation
 from swarmfill.worker.restarting import should_found, should_restore
 

@@ -127,6 +127,9 @@ def forms(ndarray: type, arrays: list[Any], /) -> bytes:
 def are_same(items: Iterator[Any], others: list[Any], /) -> bool:
     """Whether both have the very same objects, in the same order."""
 
+def advise(pages: memoryview, advice: int, /) -> None:
+    """`madvise` on a view that begins on a page. Advice that the kernel refuses is dropped."""
+
 def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
     """Maps fresh pages by writing zeros. It ends early once `stop[0]` is set."""
 

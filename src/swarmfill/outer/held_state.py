@@ -22,7 +22,7 @@ from swarmfill.outer.state import OuterState
 from swarmfill.roots import Seals
 from swarmfill.state import codec, pages
 from swarmfill.state.layout import Description, require_same
-from swarmfill.state.parts import Parts
+from swarmfill.state.parts import PartLoad, Parts
 from swarmfill.updates.results import Update
 
 PARTS_NOTE = "streaming parts"
@@ -93,11 +93,22 @@ class HeldState:
         own = {name for name in specs if self._part_of(name)}
         self.seals = self.outer.seals = Seals(fused=True, own=own)
         arrays = dict(zip(self.outer.names, self.outer.arrays, strict=True))
+        self.mapped = {
+            name: arrays[name].data.cast("B") if name in arrays else _mapped(spec.nbytes)
+            for name, spec in specs.items()
+            if name in arrays or spec.nbytes >= _LEAST_MAPPED_BYTES
+        }
+        """The tensors that have pages of their own."""
         self._views = [
-            arrays[name].data.cast("B") if name in arrays else _zeros(spec.nbytes)
+            self.mapped[name] if name in self.mapped else memoryview(bytearray(spec.nbytes))
             for name, spec in specs.items()
         ]
         self._take(description)
+
+    @property
+    def notes(self) -> Mapping[str, Any]:
+        """The founder's."""
+        return dict(self._values[_ADAPTER]["notes"])
 
     @property
     def trainer_step(self) -> int:
@@ -119,7 +130,7 @@ class HeldState:
 
         return _Step(describe, self._views)
 
-    def load(self, description: Description) -> _Load:
+    def load(self, description: Description) -> PartLoad:
         require_same(self._specs, description.tensors)
         for name, theirs in _terms(_streaming_values(description)).items():
             if theirs != self._terms[name]:
@@ -176,5 +187,5 @@ def _plain(value: object, path: str) -> Any:
     return value.plain if isinstance(value, _Foreign) else NotImplemented
 
 
-def _zeros(size: int) -> memoryview:
-    return memoryview(pages.zeroed(size) if size >= _LEAST_MAPPED_BYTES else bytearray(size))
+def _mapped(size: int) -> memoryview:
+    return memoryview(pages.zeroed(size))

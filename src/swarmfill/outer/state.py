@@ -258,4 +258,5 @@ class OuterState:
 
 
 def _zeros(length: int, dtype: np.dtype[Any]) -> Values:
-    return np.frombuffer(premapping.lasting(2 * length * dtype.itemsize), dtype).reshape(2, length)
+    memory = premapping.taken(2 * length * dtype.itemsize, premapping.Use.STATE)
+    return np.frombuffer(memory, dtype).reshape(2, length)

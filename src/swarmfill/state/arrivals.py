@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple, Protocol
 
 
@@ -27,10 +27,50 @@ class Arrivals(Protocol):
     def landed(self, tensor: str, mirrored: bool) -> None:
         """The tensor is complete, and if it was `mirrored`, so are its mirrors.
 
-        From now on only `apply` or another `load` changes it.
+        From now on only `apply` or another `load` changes it. A stand-in's `apply` says so by
+        calling this again.
         """
 
 
 def arrivals_of(state: object) -> Arrivals | None:
     """A `State` may have an attribute of that name."""
     return getattr(state, "arrivals", None)
+
+
+class Relay:
+    """The `Arrivals` of a stand-in. It passes on what has landed, once there is a state to tell."""
+
+    def __init__(self) -> None:
+        self._complete: dict[str, None] = {}
+        self._theirs: Arrivals | None = None
+        self._shared: Collection[str] = ()
+
+    def attach(self, theirs: Arrivals | None, shared: Collection[str]) -> None:
+        """The `shared` tensors have the same memory in both states."""
+        self._theirs, self._shared = theirs, shared
+        for tensor in list(self._complete):
+            self.landed(tensor, False)
+
+    def detach(self, tensors: Iterable[str]) -> None:
+        """All of these are now complete in the other state."""
+        theirs, self._theirs = self._theirs, None
+        for tensor in tensors:
+            if theirs and not (tensor in self._complete and tensor in self._shared):
+                theirs.landed(tensor, False)
+
+    def stepped(self, tensor: str) -> None:
+        if tensor in self._complete:
+            self.landed(tensor, False)
+
+    def forget(self) -> None:
+        self._complete = {}
+        if self._theirs:
+            self._theirs.forget()
+
+    def mirrors(self, tensor: str) -> Sequence[Mirror]:
+        return ()
+
+    def landed(self, tensor: str, mirrored: bool) -> None:
+        self._complete[tensor] = None
+        if self._theirs and tensor in self._shared:
+            self._theirs.landed(tensor, False)

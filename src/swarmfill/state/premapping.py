@@ -1,14 +1,17 @@
-"""Maps a joiner's memory before the program builds its state. See journal/a-join-in-one-pass.md.
+"""Maps a joiner's memory before it is written. See journal/early-pull.md.
 
-The kernel clears each page at its first write, which costs about as much as decrypting it does.
+The kernel clears each page at its first write, which costs about as much as decrypting it does. A
+virtual machine's host may take fifty times as long to supply one that was never used.
 """
 
 from __future__ import annotations
 
 import contextlib
+import enum
 import mmap
 import os
 import threading
+from dataclasses import dataclass
 
 from swarmfill import _native, headroom, shortage
 from swarmfill.state import pages
@@ -17,79 +20,100 @@ _LEAST_BYTES, _PIECE_BYTES = 4 << 20, 256 << 20
 _PADDING_BYTES = 4 << 20
 """Each array begins on a page of its own, so together they need a little more than their sum."""
 _MOST_THREADS = 16
-_MADV_WIPEONFORK, _MADV_KEEPONFORK = 18, 19
-"""Linux's numbers, which `mmap` has no names for."""
 
 _reserves: list[Reserve] = []
 os.register_at_fork(after_in_child=_reserves.clear)
 
 
-class Reserve:
-    """Memory that is mapped in the background, and that `lasting` hands out.
+class Use(enum.Enum):
+    STATE = enum.auto()
+    MODEL = enum.auto()
+    """The trained weights of a model that is built on the meta device, and lives on the CPU."""
 
-    The kernel may take its pages back until they are written, so a reserve that the program turns
+
+@dataclass
+class _Region:
+    """It is freed with its last array, so the state and the model have one each."""
+
+    memory: memoryview
+    size_bytes: int
+    mapped_bytes: int = 0
+    taken_bytes: int = 0
+
+
+class Reserve:
+    """Memory that is mapped in the background, in the order of `fill`, and that `taken` hands out.
+
+    The kernel may have its pages back until they are taken, so a reserve that the program turns
     out not to need keeps no memory from anything else.
     """
 
     def __init__(self) -> None:
         self._lock, self._stop = threading.Lock(), bytearray(1)
-        self._mapping: mmap.mmap | None = None
+        self._regions: dict[Use, _Region] = {}
+        self._missed: set[Use] = set()
         self._thread: threading.Thread | None = None
-        self._taken_bytes = 0
         _reserves.append(self)
 
-    def fill(self, size_bytes: int) -> None:
-        """Does not wait. Only the first call counts, and none once the state has been built."""
+    def fill(self, size_bytes: int, use: Use = Use.STATE) -> None:
+        """Does not wait. Only the first call for a use counts, and none after a `take` for it."""
         with self._lock, contextlib.suppress(OSError):
-            if self._stop[0] or self._thread:
+            if self._stop[0] or use in self._regions or use in self._missed:
                 return
             if _LEAST_BYTES <= size_bytes < headroom.free_memory_bytes() / 2:
-                mapping = pages.zeroed_at_once(size_bytes + _PADDING_BYTES)
-                mapping.madvise(_MADV_WIPEONFORK)  # Else each page would be copied after a fork.
-                self._mapping, work = mapping, (mapping, size_bytes)
-                self._thread = threading.Thread(None, self._map, "swarmfill-map", work, daemon=True)
-                shortage.try_start(self._thread)
+                memory = memoryview(pages.zeroed_at_once(size_bytes + _PADDING_BYTES))
+                pages.hide_from_forks(memory, True)
+                self._regions[use] = _Region(memory, size_bytes)
+                if not self._thread:
+                    thread = threading.Thread(None, self._map, "swarmfill-map", daemon=True)
+                    self._thread = thread if shortage.try_start(thread) else None
 
-    def take(self, size_bytes: int) -> memoryview | None:
+    def take(self, size_bytes: int, use: Use) -> memoryview | None:
+        """The mapping goes on, since it changes no byte."""
         with self._lock:
-            self._end_mapping()
-            mapping, start = self._mapping, self._taken_bytes
-            if mapping is None or not 0 < size_bytes <= len(mapping) - start:
+            if not (region := self._regions.get(use)):
+                self._missed.add(use)
                 return None
-            mapping.madvise(_MADV_KEEPONFORK, start, size_bytes)
-            self._taken_bytes += size_bytes + -size_bytes % mmap.PAGESIZE
-            return memoryview(mapping)[start : start + size_bytes]
+            start = region.taken_bytes
+            if not 0 < size_bytes <= len(region.memory) - start:
+                return None
+            region.taken_bytes += size_bytes + -size_bytes % mmap.PAGESIZE
+            pages.hide_from_forks(memory := region.memory[start : start + size_bytes], False)
+            return memory
 
     def close(self) -> None:
         """Frees what has not been taken."""
         with self._lock:
-            self._end_mapping()
-            mapping, self._mapping = self._mapping, None
-            if mapping is not None and self._taken_bytes < len(mapping):
-                with contextlib.suppress(OSError):
-                    mapping.madvise(mmap.MADV_DONTNEED, self._taken_bytes)
+            self._stop[0], thread = 1, self._thread
+        if thread:
+            thread.join()
+        with self._lock:
+            while self._regions:
+                _, region = self._regions.popitem()
+                pages.free(region.memory[region.taken_bytes :])
             if self in _reserves:
                 _reserves.remove(self)
 
-    def _map(self, mapping: mmap.mmap, size_bytes: int) -> None:
+    def _map(self) -> None:
         """It leaves half of the cores to the program, which is importing PyTorch."""
         threads = min(len(os.sched_getaffinity(0)) // 2, _MOST_THREADS)
-        whole = memoryview(mapping)[:size_bytes]
-        for start in range(0, size_bytes, _PIECE_BYTES):
-            if self._stop[0]:
-                return
-            _native.map_pages(whole[start : start + _PIECE_BYTES], self._stop, threads)
-            with contextlib.suppress(OSError):
-                mapping.madvise(mmap.MADV_FREE, start, _PIECE_BYTES)
+        while region := self._next_region():
+            start = region.mapped_bytes
+            stop = region.mapped_bytes = min(start + _PIECE_BYTES, region.size_bytes)
+            _native.map_pages(region.memory[start:stop], self._stop, threads)
+            with self._lock:
+                pages.offer_back(region.memory[max(start, region.taken_bytes) : stop])
 
-    def _end_mapping(self) -> None:
-        """The thread writes zeros, so it must have ended before anything else is written."""
-        self._stop[0] = 1
-        if self._thread and self._thread.is_alive():
-            self._thread.join()
+    def _next_region(self) -> _Region | None:
+        with self._lock:
+            left = [each for each in self._regions.values() if each.mapped_bytes < each.size_bytes]
+            if left and not self._stop[0]:
+                return left[0]
+            self._thread = None
+            return None
 
 
-def lasting(size_bytes: int) -> memoryview:
-    """Zeros for a part of the library's own state. A reserve is freed with its last part."""
-    taken = (each.take(size_bytes) for each in list(_reserves))
-    return next(filter(None, taken), None) or memoryview(pages.zeroed(size_bytes))
+def taken(size_bytes: int, use: Use) -> memoryview:
+    """Zeros, from a reserve if one has them."""
+    found = (each.take(size_bytes, use) for each in list(_reserves))
+    return next(filter(None, found), None) or memoryview(pages.zeroed(size_bytes))

@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from swarmfill import _native
 from swarmfill.bulk import blocks
 from swarmfill.errors import UnsupportedValue
-from swarmfill.state import pages
+from swarmfill.state import pages, premapping
 from swarmfill.state.placement import c_strides
 from swarmfill.torch.mappings import mapped_again
 
@@ -61,13 +61,17 @@ _unwanted: list[Callable[[], Iterable[torch.Tensor]]] = []
 
 
 def zeros(
-    shape: Sequence[int], dtype: torch.dtype, device: torch.device | str = "cpu"
+    shape: Sequence[int],
+    dtype: torch.dtype,
+    device: torch.device | str = "cpu",
+    use: premapping.Use | None = None,
 ) -> torch.Tensor:
     """On the CPU, a large one takes neither time nor memory until it is written."""
     size = math.prod(shape) * dtype.itemsize
     if torch.device(device).type != "cpu" or size < _LAZY_BYTES:
         return torch.zeros(tuple(shape), dtype=dtype, device=device)
-    storage = torch.frombuffer(pages.zeroed(size), dtype=torch.uint8).untyped_storage()
+    memory = premapping.taken(size, use) if use else pages.zeroed(size)
+    storage = torch.frombuffer(memory, dtype=torch.uint8).untyped_storage()
     return view_of(storage, dtype, 0, shape, c_strides(tuple(shape)))
 
 

@@ -18,7 +18,7 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
-from swarmfill.errors import ConfigError
+from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.start import calls
@@ -34,8 +34,10 @@ from swarmfill.updates import gradients
 from swarmfill.updates.results import IDLE_MARK, Commit, JoinReport, Statistics, Update
 from swarmfill.worker.controls import Controls
 from swarmfill.worker.driving.runner import Paused
+from swarmfill.worker.early import EarlyPull
 from swarmfill.worker.engine import Engine
-from swarmfill.worker.joining.preparation import Preparation, own_port
+from swarmfill.worker.joining import preparation
+from swarmfill.worker.joining.preparation import own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 
 log = logging.getLogger(__name__)
@@ -331,19 +333,6 @@ class Program(NamedTuple):
         return calls.Ways(means, functools.partial(join_now, self), found_on, terms.get("step"))
 
 
-def prepare(config: Config) -> Preparation:
-    """Starts the sidecar and warms streams from the neighbors, without waiting for either.
-
-    If they train by `StreamingDiLoCo`, it also maps the memory that their state will take here.
-
-    Call it first, and then import PyTorch and build the model. The next `join`, `standby` or
-    `found` with the same `credentials`, `listen` and `advertise` takes over both. A far join then
-    takes about half as long, on any host. It gains nothing without a second or so of other work
-    before the join, and so `join` does not do it: journal/warm-streams.md.
-    """
-    return Preparation(config)
-
-
 def found(
     state: Any,
     apply: Apply,
@@ -364,6 +353,7 @@ def found(
     `length` is the size of a gradient in bytes. Without it, the first gradient sets that.
     """
     require_terms(size, step)
+    preparation.drop_early_copies()
     program = Program(state, apply, seeded, parts, touches, on_start)
     ways = program.ways(size=size, reduction=reduction, step=step, length=length)
     return cast(Worker, calls.enter(config, ways))
@@ -415,6 +405,7 @@ def restore(
     `prefer` settles that, by mapping names or patterns to "checkpoint" or "program". The rate of a
     parameter group that was added during the run takes "checkpoint", or "group N" to follow that.
     """
+    preparation.drop_early_copies()
     loaded = _as_state(state, seeded)
     root = None if loaded is state else state
     step = checkpoint.restore(loaded, path, restoring.Preferences(prefer), root)
@@ -484,12 +475,30 @@ def _enter(program: Program, config: Config, start: Start, standby: bool) -> Eng
             "Cannot join: `neighbors` is empty. List a member's address, or call `found` to start "
             "a new run."
         )
-    engine = _start(program, state, config, start)
-    engine.run(engine.life.join(standby))
+    engine, is_torn = _take_early(program, state, config, start)
+    if not engine:
+        config = replace(config, reuse_state=config.reuse_state or is_torn)
+        engine = _start(program, state, config, start)
+    try:
+        engine.run(engine.life.join(standby))
+    except (JoinRefused, LayoutMismatch) as error:
+        error.state_changed |= is_torn
+        raise
     engine.finish_join()
     condition.note_whole(state)
     ancestry.forget(state, program.state)
     return engine
+
+
+def _take_early(
+    program: Program, state: State, config: Config, start: Start
+) -> tuple[Engine | None, bool]:
+    """The worker that `prepare` has begun, if it will do, and whether it has written the state."""
+    with preparation.early_pull(config) as early:
+        if not isinstance(early, EarlyPull):
+            return None, False
+        calls = program.on_start, program.on_progress
+        return early.hand_over(state, program.apply, config, start, *calls), early.has_written
 
 
 def _start(program: Program, state: State, config: Config, start: Start) -> Engine:

@@ -153,6 +153,11 @@ class Publish:
 
 
 @dataclass(frozen=True)
+class Move:
+    """Moves an early copy into the program's state, whose `apply` takes all further updates."""
+
+
+@dataclass(frozen=True)
 class Reseed:
     """A standby is about to train, and takes on the latest seeded state of a member."""
 
@@ -293,6 +298,11 @@ class Promoted:
     """News for a standby: become a member."""
 
 
+@dataclass(frozen=True)
+class Called:
+    """News for an early copy: the program has called. It only ends a wait."""
+
+
 Rolling = Fetch | Scope | Check
 Keeping = Keep | Revert | Discard | Rescue | HandOver
 Effect = (
@@ -304,6 +314,7 @@ Effect = (
     | Rolling
     | Apply
     | Publish
+    | Move
     | Reseed
     | Withdraw
     | Withhold

@@ -32,6 +32,7 @@ from swarmfill.torch.state.sharding import (
     sharding_of,
 )
 from swarmfill.torch.state.weights import Weights, require_no_inner_ddp
+from swarmfill.worker.joining import preparation
 
 T = TypeVar("T")
 Tensors = Mapping[str, torch.Tensor]
@@ -63,6 +64,8 @@ class Team:
     ) -> None:
         self._sharding = sharding
         self.node = node = Node(sharding, room_for(sharding.model))
+        if not node.leads:
+            preparation.close_all()
         self.wholes = Wholes(sharding, node)
         self.weights = Weights(self.wholes.model, constant_buffers, local_buffers, sharding.device)
         self.weights.source = sharding.model

@@ -23,6 +23,7 @@ from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.state.sharding import require_no_unseen_ddp
 from swarmfill.updates.gradients import require_room
 from swarmfill.worker import api
+from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.preparation import own_port
 
 T = TypeVar("T")
@@ -43,6 +44,7 @@ class Scheme(Training):
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
         api.require_terms(size, step)
+        preparation.drop_early_copies()
         self._before_entering()
         if (last := ancestry.last_of(self.state)) and not last.is_restored:
             step = self._step_after(last, step)

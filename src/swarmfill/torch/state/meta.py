@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import torch
 
 from swarmfill.errors import ConfigError, UnsupportedValue
+from swarmfill.state.premapping import Use
 from swarmfill.torch import memory
 from swarmfill.torch.compat.stepping import gradient_dtype
 from swarmfill.torch.state.tensors import PLAIN
@@ -38,7 +39,8 @@ class Unset:
             size = memory.extent_bytes(tensor)
             place = tensor.untyped_storage(), tensor.storage_offset() * tensor.itemsize, size
             if (storage := given.get(place)) is None:
-                storage = given[place] = memory.zeros([size], torch.uint8, self._device)
+                use = Use.MODEL if tensor.requires_grad else None
+                storage = given[place] = memory.zeros([size], torch.uint8, self._device, use)
             real = memory.view_of(
                 storage.untyped_storage(), tensor.dtype, 0, tensor.shape, tensor.stride()
             )

@@ -142,6 +142,10 @@ class StateReader:
         yield
         self._apply_s = time.monotonic() - began
 
+    def guard_with(self, guard: Guard) -> None:
+        """For a state that takes the place of another with the same bytes, after `pause`."""
+        self._guard = guard
+
     def _may_be_altered(self) -> bool:
         return self.is_lent or bool(self._guard and self._guard.is_lent)
 

@@ -82,7 +82,8 @@ class Fetching:
         self._pulls.account.begin_pull()
         terms = state, pull, reuse, not config.shards, self._pinned, self._progressed
         # A repair tries again by itself, and has to hear meanwhile if the run has stopped.
-        give_up_at = time.monotonic() + (config.founder_wait_s if self._life.is_joining else 0)
+        waits = self._life.is_joining and not self._life.is_early
+        give_up_at = time.monotonic() + (config.founder_wait_s if waits else 0)
         while True:
             puller = self._open_puller(pull.run, self._pullers.donors(pull.run, pull.sources))
             try:

@@ -26,6 +26,10 @@ class JoinAccount:
             self._phases[phase] = now - self._called
         return now
 
+    @property
+    def progress(self) -> Progress | None:
+        return self._total
+
     def begin_pull(self) -> None:
         """Begins another pull. Whatever an earlier one received now counts as waste."""
         self._phases.pop("admit", None)
@@ -43,8 +47,8 @@ class JoinAccount:
         return self._total
 
     def report(self, commit_step: int, parts: int, fallback: str) -> JoinReport:
-        """A promoted standby's `join_s` counts from its promotion."""
-        pulled = self.pulled
+        """`join_s` counts from a standby's promotion, or else from the program's call."""
+        pulled, began_s = self.pulled, self._phases.get("promoted", self._phases.get("called", 0.0))
         return JoinReport(
             snapshot_step=pulled.step,
             commit_step=commit_step,
@@ -55,7 +59,7 @@ class JoinAccount:
             bytes_by_source=pulled.bytes_by_source,
             sources=pulled.sources,
             transfer_s=self._phases["pull"],
-            join_s=time.monotonic() - self._called - self._phases.get("promoted", 0.0),
+            join_s=time.monotonic() - self._called - began_s,
             phases=dict(self._phases),
             parts=parts,
             fallback=fallback,

@@ -124,6 +124,12 @@ class Reseeder:
             self._asking = puller, puller.describe(step)
         return cast(Capture, _Reseeded(state, capture, self.fetched)) if self.fetched else capture
 
+    def refresh(self, state: State, capture: Capture, step: int) -> None:
+        """For an early copy. Most are taken over before they are as old as a standby's may be."""
+        self._began = self._began or time.monotonic()
+        if time.monotonic() - self._began > _MOST_S:
+            self.over(state, capture, step)
+
     def joined(self, state: State) -> None:
         self._last = state.seeded_entries() if isinstance(state, Reseedable) else None
 

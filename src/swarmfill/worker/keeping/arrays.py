@@ -24,6 +24,7 @@ from swarmfill.worker import effects
 from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.checking.sealing import Sealing
 from swarmfill.worker.joining.account import JoinAccount
+from swarmfill.worker.joining.moving import Move
 from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.reseeding import Live, Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
@@ -138,6 +139,8 @@ class Arrays:
         shape = self._versioning.look(step, capture).shape
         lacking = shape.runs(self.sealing.seals.broken)
         self.reader.publish(step, capture, lacking, self._versioning.versions)
+        if self._life.is_early:
+            self.reseeder.refresh(self.state, capture, step)
 
     def _end_own_reads(self) -> None:
         self.hasher.drop()
@@ -176,6 +179,25 @@ class Arrays:
     def reseed(self) -> None:
         self.withdraw()
         self.reseeder.load(cast(Reseedable, self.state))
+
+    def move(self, move: Move) -> None:
+        """Adopted tensors keep their hashes. The others are hashed anew, where they then lie."""
+        division = self._versioning.division
+        assert self.sealing and division
+        self.pause()
+        if self.reseeder.fetched:
+            self.reseeder.load(cast(Reseedable, self.state))
+        self.reseeder.close()
+        move.finish()
+        self.pulls.hashes = {
+            number: hashes
+            for number, hashes in self.sealing.seals.hashes.items()
+            if move.adopted
+            >= {division.tensors[at].name for at in division.part_groups[number].tensors}
+        }
+        self.state, self._apply = move.state, move.apply
+        self.sealing = Sealing(self.state, self._versioning, self.pulls)
+        self.reader.guard_with(self.sealing.seals)
 
     def unload(self) -> None:
         """A pull is about to overwrite them."""

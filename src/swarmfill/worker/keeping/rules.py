@@ -253,7 +253,8 @@ class Keeper:
 
         A damaged state may still have parts that all others lack.
         """
-        if self._is_guarded and self._sealed_run in (None, self._life.run):
+        is_own = self._sealed_run in (None, self._life.run) and not self._life.is_early
+        if self._is_guarded and is_own:
             step = yield actions.DamagedStep(counts_edits)
             if step is not None:
                 yield from self._keep_until_repaired(step, Marks.DAMAGED)

@@ -13,6 +13,7 @@ from swarmfill.roots import Table
 from swarmfill.updates.results import Commit
 from swarmfill.worker import effects
 from swarmfill.worker.life.auditing import Auditing
+from swarmfill.worker.life.early import Early
 from swarmfill.worker.life.following import Following
 from swarmfill.worker.life.joining import Joining
 from swarmfill.worker.life.phases import Phase
@@ -34,6 +35,7 @@ class Life(LifeState):
         self._following = Following(self, self._auditing)
         self._verifying = Verifying(self, self._auditing, self._following)
         self._joining = Joining(self, self._following, self._verifying)
+        self._early = Early(self, self._following, self._joining)
         self._repairing = Repairing(self, self._auditing, self._joining)
         self._training = Training(self, self._auditing, self._following, self._repairing)
         self._waiting = Waiting(self, self._following, self._joining, self._repairing)
@@ -56,6 +58,13 @@ class Life(LifeState):
         # While it waits for the others, which may take minutes, no program can change the state.
         if found.size > 1 and not self.check.parts:
             yield from self.check.hash(fresh=True)
+
+    def pull_early(self) -> Flow[None]:
+        return self._early.pull()
+
+    def finish_early(self) -> Flow[None]:
+        """Follows `pull_early`. The next `join` then needs no pull."""
+        return self._early.finish()
 
     def join(self, standby: bool = False) -> Flow[None]:
         return self._joining.join(standby)

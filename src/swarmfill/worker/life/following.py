@@ -204,7 +204,7 @@ class Following:
         life.omissions.name_others(stepped)
         if life.is_verified:
             yield from self._auditing.publish()
-        yield effects.Tell(events.Applied(life.step, pulling=scope is not None))
+        yield effects.Tell(events.Applied(life.step, pulling=scope is not None or life.is_early))
         # A tie waits for a ranked worker's repair, but for any other only until it gives a root.
         repairs_first = life.check.needs_parts and life.rank is None
         if life.is_verified and life.check.is_sealed and not repairs_first:

@@ -32,6 +32,8 @@ class Joining:
         self._life = life
         self._following = following
         self._verifying = verifying
+        self.moved: effects.Checked | None = None
+        """What has vouched for the early copy that the state now holds."""
 
     def join(self, standby: bool = False) -> Flow[None]:
         """Makes this worker a verified member, or a verified learner if it is a standby."""
@@ -41,7 +43,8 @@ class Joining:
         life.enter(Phase.JOINING)
         while tries < MAX_JOIN_PULLS:
             try:
-                yield from self._pull_as_joiner(trouble)
+                moved, self.moved = self.moved, None
+                yield from self._accept(moved) if moved else self._pull_as_joiner(trouble)
                 yield from self.catch_up(admit=not standby)
                 yield from self._following.until(lambda: life.standing is not None, PATIENCE_S)
                 life.enter(Phase.LEARNER if standby else Phase.TRAINING)
@@ -94,6 +97,14 @@ class Joining:
                 return
 
     def pull(self, trouble: Reload | None) -> Flow[None]:
+        if (yield from self.begin_pull(trouble)).root is not None:
+            yield effects.Clock("pull")
+            return
+        while not (checked := (yield from self.roll())):
+            pass
+        yield from self._accept(checked)
+
+    def begin_pull(self, trouble: Reload | None) -> Flow[effects.Loaded]:
         life = self._life
         life.require_run()
         trouble, standing = life.heed_recovery() or trouble, life.latest_standing
@@ -112,17 +123,16 @@ class Joining:
         keeps_seeded = life.phase is Phase.REPAIRING
         # A donor that is stuck would give the same useless step again and again.
         min_step = life.step if intact else max(life.step, life.least_steps.get(life.run, 0))
-        loaded = yield effects.Pull(life.run, sources, min_step, intact, keeps_seeded)
+        loaded: effects.Loaded = yield effects.Pull(
+            life.run, sources, min_step, intact, keeps_seeded
+        )
         life.pulls += 1
         self._require_going(loaded)
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
         life.trained_step = 0
         life.verification.copied(life.step, loaded.witnesses)
         life.has_one_witness = len(loaded.witnesses) == 1
-        if loaded.root is None:
-            yield from self._pull_in_parts()
-        else:
-            yield effects.Clock("pull")
+        return loaded
 
     def _await_donor(self) -> Flow[None]:
         """Those that outvoted this worker are not members yet, and so cannot serve it."""
@@ -139,21 +149,27 @@ class Joining:
             raise recovered
         life.forget_news()
 
-    def _pull_in_parts(self) -> Flow[None]:
-        """Applies each update to the parts that have come, until the whole has been checked."""
+    def roll(self) -> Flow[effects.Checked | None]:
+        """One turn of a pull in parts: it checks the whole, or applies an update, or waits."""
         life = self._life
-        while not (checked := self._require_going((yield effects.Check(table := life.table)))):
-            yield from self._following.take_up_to_update()
-            if life.table is not table and life.table.parts:
-                continue  # A step's roots are logged just before the update that ends it.
-            scope = None
-            if life.news:
-                stepped = cast(events.Stepped, life.news[0])
-                scope = self._require_going((yield effects.Scope(stepped)))
-            if scope is None:
-                self._require_going((yield effects.Fetch()))
-            else:
-                yield from self._following.apply(cast(events.Stepped, life.news.popleft()), scope)
+        checked: effects.Checked | None = yield effects.Check(table := life.table)
+        if self._require_going(checked):
+            return checked
+        yield from self._following.take_up_to_update()
+        if life.table is not table and life.table.parts:
+            return None  # A step's roots are logged just before the update that ends it.
+        scope = None
+        if life.news:
+            stepped = cast(events.Stepped, life.news[0])
+            scope = self._require_going((yield effects.Scope(stepped)))
+        if scope is None:
+            self._require_going((yield effects.Fetch()))
+        else:
+            yield from self._following.apply(cast(events.Stepped, life.news.popleft()), scope)
+        return None
+
+    def _accept(self, checked: effects.Checked) -> Flow[None]:
+        life = self._life
         # The last part may have come at this very step, so only a later audit proves `apply`.
         life.loaded, life.is_cleared = effects.Loaded(life.run or b"", life.step, None), True
         witnesses = life.table.by if checked.logged else checked.witnesses

@@ -5,6 +5,8 @@ import enum
 
 class Phase(enum.Enum):
     NEW = enum.auto()
+    EARLY = enum.auto()
+    """It pulls into a stand-in, and has no say in anything."""
     JOINING = enum.auto()
     """A joiner has nothing to lose yet, so it gives up after a few pulls."""
     LEARNER = enum.auto()
@@ -17,7 +19,8 @@ class Phase(enum.Enum):
 
 
 TRANSITIONS = {
-    Phase.NEW: {Phase.JOINING, Phase.TRAINING},
+    Phase.NEW: {Phase.EARLY, Phase.JOINING, Phase.TRAINING},
+    Phase.EARLY: {Phase.JOINING},
     Phase.JOINING: {Phase.LEARNER, Phase.TRAINING},
     Phase.LEARNER: {Phase.STANDBY},
     Phase.STANDBY: {Phase.STANDBY_REPAIRING, Phase.TRAINING},

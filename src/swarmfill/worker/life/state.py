@@ -64,6 +64,8 @@ class LifeState:
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
         self.is_promoted = self.is_replaying = False
+        self.is_called = False
+        """The program wants the early copy. Any thread may set it, and then posts `Called`."""
         self.elders: tuple[str, ...] | None = None
         """The standing's `elders`, from when this worker last had a rank."""
         self.repair_step = 0
@@ -114,7 +116,11 @@ class LifeState:
 
     @property
     def is_joining(self) -> bool:
-        return self.phase is Phase.JOINING
+        return self.phase in (Phase.EARLY, Phase.JOINING)
+
+    @property
+    def is_early(self) -> bool:
+        return self.phase is Phase.EARLY
 
     @property
     def is_standby(self) -> bool:

@@ -108,6 +108,10 @@ class Launcher:
     def failed(self) -> bool:
         return bool(self._failures)
 
+    @property
+    def has_died(self) -> bool:
+        return self.failed and not self.was_interrupted
+
     def is_backlog_nearly_full(self) -> bool:
         """It counts one more, since the sidecar holds back an update that would pass the cap."""
         sizes = [size + events.UPDATE_OVERHEAD_BYTES for _, size in tuple(self._unapplied)]
@@ -121,17 +125,21 @@ class Launcher:
         folder = os.fspath(config.credentials)
         self.tell(pipe.Prepare(folder, tuple(config.neighbors), credentials.instance))
 
-    def start(self, config: Config, credentials: Credentials, unit: str) -> None:
+    def start(self, config: Config, credentials: Credentials, unit: str, is_early: bool = False) -> None:
         """Until it has its settings, the sidecar does nothing, and its port refuses callers."""
         with self._port:
             listen(self._port, config.listen)
         if not config.advertise and addresses.parse(config.listen)[0] in addresses.WILDCARDS:
             self.address = labelled(self.address, credentials.name)
-        level = logging.getLogger("swarmfill").getEffectiveLevel()
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         revoked, patience_s = tuple(revocation.restored), shortage.PATIENCE_S
         who = credentials.name, credentials.role, credentials.instance
-        self.tell(pipe.Start(settings, *who, unit, self.address, level, revoked, patience_s))
+        terms = unit, self.address, _log_level(), revoked, patience_s, is_early
+        self.tell(pipe.Start(settings, *who, *terms))
+
+    def call(self) -> None:
+        """The program has taken over an early worker, and may have set up its logging since."""
+        self.tell(pipe.Called(_log_level()))
 
     def tell(self, message: events.Event) -> None:
         """From any thread. If the sidecar is dead, the next `receive` says so."""
@@ -172,7 +180,7 @@ class Launcher:
         """Memory for a gradient, which then reaches the sidecar with no copy."""
         return self._lender.take(size_bytes)
 
-    def post(self, news: effects.Promoted) -> None:
+    def post(self, news: effects.Promoted | effects.Called) -> None:
         """Adds the trainer's own news. Safe in a signal handler."""
         self._news.put((self._follows, news))
 
@@ -362,6 +370,10 @@ class Launcher:
                 self._uncrowded.clear()
             else:
                 self._uncrowded.set()
+
+
+def _log_level() -> int:
+    return logging.getLogger("swarmfill").getEffectiveLevel()
 
 
 def _duplicate(sock: socket.socket) -> socket.socket:

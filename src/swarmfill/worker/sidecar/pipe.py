@@ -45,6 +45,12 @@ class Start(events.Event, frozen=True):
     """Unverified, from the checkpoints that the trainer has restored."""
     patience_s: float
     """How long to wait out a shortage."""
+    is_early: bool = False
+    """Until it is `Called`, the worker may never come to be, and so stores nothing."""
+
+
+class Called(events.Event, frozen=True):
+    log_level: int
 
 
 class Figures(events.Event, frozen=True):
@@ -152,7 +158,15 @@ class Long(events.Event, frozen=True):
 
 _BothWays = WayBack | Fingerprints | Lent | Long
 ToSidecar = (
-    events.Command | Figures | Saved | Leaving | Trainers | AskAddresses | AskCopies | _BothWays
+    events.Command
+    | Called
+    | Figures
+    | Saved
+    | Leaving
+    | Trainers
+    | AskAddresses
+    | AskCopies
+    | _BothWays
 )
 ToTrainer = events.Notice | Addresses | Copies | Following | Revoked | Logged | _BothWays
 

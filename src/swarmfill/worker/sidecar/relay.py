@@ -56,7 +56,9 @@ class Relay:
         self._stall = events.Stalled("")
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
-        self._admitted = asyncio.Event()
+        self._admitted, self._called = asyncio.Event(), asyncio.Event()
+        if not start.is_early:
+            self._called.set()
         self._parting: asyncio.Queue[events.Lingering | events.Left] = asyncio.Queue()
         self._listener = Listener(listening, credentials)
         self._group = GroupService(
@@ -115,6 +117,7 @@ class Relay:
             *ends,
             lambda: (self._figures, self._trainers, self._is_leaving, self._has_trained),
             self._noticed,
+            self._called,
         )
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
@@ -150,6 +153,7 @@ class Relay:
     def _obey(
         self,
         message: events.Command
+        | pipe.Called
         | pipe.Figures
         | pipe.Saved
         | pipe.Leaving
@@ -164,6 +168,9 @@ class Relay:
             case pipe.Figures(values=values, meters=meters, join=join):
                 saved = {"saved_at_s": self._figures.values.get("saved_at_s", 0.0)}
                 self._figures = pipe.Figures(values | saved, meters, join or self._figures.join)
+            case pipe.Called(log_level=log_level):
+                logging.getLogger().setLevel(log_level)
+                self._called.set()
             case pipe.Saved(at_s=at_s):
                 self._figures.values["saved_at_s"] = at_s
             case pipe.Leaving(is_leaving=is_leaving):

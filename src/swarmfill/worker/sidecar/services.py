@@ -26,6 +26,7 @@ async def run(
     state_reader: socket.socket,
     told: Callable[[], tuple[pipe.Figures, pipe.Trainers, bool, bool]],
     tell: Callable[[Notice], None],
+    called: asyncio.Event,
 ) -> None:
     def trainer() -> OfTrainer:
         own, others, is_leaving, has_trained = told()
@@ -42,7 +43,8 @@ async def run(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
+        listener.start()
+        await called.wait()
         tasks.create_task(handover.keep_note(config, credentials.name, group))
         if config.handover_folder is not None:
             tasks.create_task(handover.watch_for_missed_end(config, credentials, group, tell))
-        listener.start()

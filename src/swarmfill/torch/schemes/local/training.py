@@ -42,6 +42,7 @@ from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
 from swarmfill.updates.results import Commit
 from swarmfill.worker import api
+from swarmfill.worker.joining.moving import Adopt
 
 S = TypeVar("S", bound=SyncThread)
 T = TypeVar("T")
@@ -63,6 +64,7 @@ class LocalState(TorchState):
     )
     before_load: Callable[[], None] | None = None
     arrivals: Arrivals | None = None
+    adopt: Adopt | None = None
     keeper: threading.Thread | None = None
     """The thread that runs the forward passes."""
     schedules = b""

@@ -31,6 +31,7 @@ from swarmfill.outer import books, buffers
 from swarmfill.outer.books import Books, Model
 from swarmfill.outer.course import Course, Place
 from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.early_state import MODEL_NOTE
 from swarmfill.outer.excuses import Excuses
 from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
@@ -63,6 +64,7 @@ from swarmfill.updates.gradients import require_room
 from swarmfill.updates.quantized import top_code
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
+from swarmfill.worker.joining import preparation
 
 log = logging.getLogger(__name__)
 
@@ -191,6 +193,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.convert = self._recut.convert
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
+        self.state.adopt = self._synced.adopt
         self.seeded = SeededGuard(weights)
         self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
@@ -229,6 +232,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             masks.require_none(parts, self._inner.params, self._inner.decayed)
         self._averaged.found()
         self.state.notes[PARTS_NOTE] = self.state.parts.encode() if self.state.parts else None
+        on_host = (each for each in self._inner.params.values() if each.is_cpu and not self.team)
+        self.state.notes[MODEL_NOTE] = sum(each.nbytes for each in on_host)
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
         self._recount()
@@ -243,6 +248,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         has_weights = how is api.found_now or config.reuse_state
+        self._synced.is_budgeted |= preparation.early_bytes(config) > 0
         require_room(self.update_bytes(), self._synced.room_bytes(has_weights))
         self._synced.is_budgeted = True
         with self._landing.entering():

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import torch
@@ -75,6 +75,13 @@ class Synced(OuterState):
 
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
+
+    def adopt(self, offered: Mapping[str, memoryview]) -> Collection[str]:
+        """Takes an early copy's memory in the place of its own, unless that is on a device."""
+        for at, (name, own) in enumerate(zip(self.names, self.arrays, strict=False)):
+            self.arrays[at] = array = np.frombuffer(offered[name], own.dtype).reshape(own.shape)
+            self.tensors[name].data = torch.from_numpy(array).view(self.tensors[name].dtype)
+        return self.names[: len(self.arrays)]
 
     def room_bytes(self, has_weights: bool) -> int:
         """The host memory that this will still take: `missed`, and its own unwritten pages."""

@@ -1,0 +1,146 @@
+"""Runs an early pull on a thread, and hands it to the program that joins.
+
+The decisions are in `life/early.py`. Any failure here ends with an ordinary join.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import logging
+import threading
+from collections.abc import Callable
+
+from swarmfill import headroom, shortage
+from swarmfill.config import Config
+from swarmfill.errors import JoinRefused, SwarmfillError
+from swarmfill.start.actions import Start
+from swarmfill.state import condition, premapping
+from swarmfill.state.layout import Description, State
+from swarmfill.transfer import Progress, Puller
+from swarmfill.updates.results import Update
+from swarmfill.worker.engine import Engine
+from swarmfill.worker.joining.moving import Move, StandIn
+from swarmfill.worker.joining.preparation import Prepared
+
+log = logging.getLogger(__name__)
+
+
+class EarlyPull:
+    """A `preparation.Early`. `stand_in` makes a state of the group's layout, with no program."""
+
+    def __init__(
+        self, stand_in: Callable[[Description], StandIn], config: Config, prepared: Prepared
+    ) -> None:
+        self._make_stand_in, self._config, self._prepared = stand_in, config, prepared
+        self._lock, self._is_halted = threading.Lock(), False
+        self._thread: threading.Thread | None = None
+        self._stand_in: StandIn | None = None
+        self._engine: Engine | None = None
+        self.has_begun = self.has_written = False
+
+    @property
+    def held_bytes(self) -> int:
+        return self._stand_in.own_bytes if self._stand_in else 0
+
+    def begin(self) -> None:
+        with self._lock:
+            if not (self._thread or self._is_halted):
+                thread = threading.Thread(target=self._run, name="swarmfill-early", daemon=True)
+                self._thread = thread if shortage.try_start(thread) else None
+
+    def close(self) -> None:
+        self._halt(is_closing=True)
+        self._drop()
+
+    def hand_over(
+        self,
+        state: State,
+        apply: Callable[[Update], object],
+        config: Config,
+        start: Start,
+        on_start: Callable[[Callable[[], None]], object] | None,
+        on_progress: Callable[[Progress], object] | None,
+    ) -> Engine | None:
+        """The worker, with the verified copy in `state`. None if it has to start without that."""
+        if start.members or _terms(config) != _terms(self._config):
+            return None
+        if (engine := self._engine) and on_start:
+            on_start(engine.sidecar.interrupt)
+        self._halt(is_closing=False)
+        if not ((stand_in := self._stand_in) and self._engine and not self._engine.closed):
+            return None
+        if on_start and not engine:
+            on_start(self._engine.sidecar.interrupt)
+        engine = self._engine
+        if not (move := Move.begun(stand_in, state, apply)):
+            return None
+        self.has_written = True
+        try:
+            engine.finish_early(move, start, on_progress)
+        except BaseException as error:
+            condition.note_failed_join(state)
+            if not isinstance(error, JoinRefused) and not engine.sidecar.has_died:
+                raise
+            log.warning("Pulling the state again: %s.", getattr(error, "reason", error))
+            return None
+        self._engine = self._stand_in = None
+        return engine
+
+    def _halt(self, is_closing: bool) -> None:
+        with self._lock:
+            self._is_halted = True
+            if (engine := self._engine) and is_closing:
+                engine.sidecar.interrupt()
+            elif engine:
+                engine.call()
+        if self._thread:
+            self._thread.join()
+
+    def _drop(self) -> None:
+        engine, stand_in, self._engine, self._stand_in = self._engine, self._stand_in, None, None
+        if engine:
+            engine.close()
+        if stand_in:
+            self._prepared.reserve.close()
+            stand_in.free()
+
+    def _run(self) -> None:
+        try:
+            if engine := self._start(self._describe()):
+                engine.pull_early()
+        except Exception as error:
+            expected = isinstance(error, SwarmfillError) or shortage.is_shortage(error)
+            level = logging.DEBUG if self._is_halted else logging.INFO
+            reason = getattr(error, "reason", error)
+            log.log(level, "The early pull has ended: %s.", reason, exc_info=not expected)
+            self._drop()
+
+    def _describe(self) -> Description:
+        prepared = self._prepared
+        terms = prepared.credentials, self._config.neighbors
+        puller = Puller(*terms, trains=True, dialer=prepared.dialer, on_wait=self._require_wanted)
+        try:
+            return puller.description()
+        finally:
+            puller.end()
+
+    def _start(self, description: Description) -> Engine | None:
+        """The program may yet build a model of its own beside the copy."""
+        if description.nbytes >= headroom.free_memory_bytes() / 2:
+            raise JoinRefused("the state would take half of the free memory")
+        with self._lock:
+            self._require_wanted()
+            self._stand_in = stand_in = self._make_stand_in(description)
+            self._prepared.reserve.fill(stand_in.model_bytes, premapping.Use.MODEL)
+            self.has_begun = True
+            self._engine = Engine(stand_in, stand_in.apply, self._config, early=self._prepared)
+            return self._engine
+
+    def _require_wanted(self) -> None:
+        if self._is_halted:
+            raise JoinRefused("the program has gone on")
+
+
+def _terms(config: Config) -> Config:
+    """The settings that the early worker has been started with, and cannot change."""
+    return dataclasses.replace(config, neighbors=(), founder_wait_s=0.0)

@@ -1,0 +1,87 @@
+"""Moves an early copy from its stand-in into the program's state, with no second copy of it."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable, Collection, Mapping
+from typing import Protocol, cast
+
+from swarmfill.errors import SwarmfillError
+from swarmfill.state import condition
+from swarmfill.state.arrivals import Arrivals, Relay, arrivals_of
+from swarmfill.state.layout import State
+from swarmfill.state.parts import PartLoad, Parts, parts_of
+from swarmfill.state.store import Range
+from swarmfill.transfer.store import store_of
+from swarmfill.updates.results import Update
+
+log = logging.getLogger(__name__)
+
+Adopt = Callable[[Mapping[str, memoryview]], Collection[str]]
+"""A state may have one as `adopt`. It makes that memory its own for those of the named tensors that
+no program can reach and that lie on the host, and returns their names."""
+
+
+class StandIn(State, Protocol):
+    parts: Parts
+    arrivals: Relay
+    own_bytes: int
+    """The size of the tensors that a state may adopt."""
+    model_bytes: int
+    """The memory that the program's model is likely to take on the host."""
+
+    def apply(self, update: Update) -> object: ...
+
+    def part_with(self, tensors: Collection[str]) -> None:
+        """Their memory is the program's from now on, so `free` leaves it alone."""
+
+    def free(self, tensors: Collection[str] | None = None) -> None:
+        """Gives their memory back to the kernel. By default, all."""
+
+
+class Move:
+    """The pull goes on into the stand-in's memory, of which the state has adopted what it can."""
+
+    def __init__(
+        self, stand_in: StandIn, state: State, apply: Callable[[Update], object], adopt: Adopt
+    ) -> None:
+        self.state, self.apply, self._stand_in = state, apply, stand_in
+        capture = stand_in.capture()
+        description = capture.describe()
+        self._names = [each.name for each in description.tensors]
+        self.adopted = {*adopt(dict(zip(self._names, capture.buffers(), strict=True)))}
+        stand_in.part_with(self.adopted)
+        self._load = cast(PartLoad, state.load(description))
+        self._arrivals: Arrivals | None = arrivals_of(state)
+
+    @classmethod
+    def begun(
+        cls, stand_in: StandIn, state: State, apply: Callable[[Update], object]
+    ) -> Move | None:
+        """None if the state does not fit, or has something to lose. It is then unchanged."""
+        adopt, parts = getattr(state, "adopt", None), parts_of(state)
+        if not (adopt and parts) or condition.may_be_last_copy(state):
+            return None
+        try:
+            state.load(stand_in.capture().describe())
+        except SwarmfillError as error:  # An ordinary join says so, if it still holds.
+            log.debug("The early copy does not fit: %s", error)
+            return None
+        is_alike = parts.encode() == stand_in.parts.encode()
+        return cls(stand_in, state, apply, adopt) if is_alike else None
+
+    def attach(self) -> None:
+        """From now on, the state hears of each adopted tensor that is complete."""
+        self._stand_in.arrivals.attach(self._arrivals, self.adopted)
+
+    def finish(self) -> None:
+        """The stand-in is complete, and nothing reads it any more."""
+        stand_in, load = self._stand_in, self._load
+        capture, store = stand_in.capture(), store_of(load)
+        for at, (name, content) in enumerate(zip(self._names, capture.buffers(), strict=True)):
+            if content.nbytes and name not in self.adopted:
+                store.write([Range((at,), 0, content.nbytes)], [content])
+                stand_in.free([name])
+        load.begin(capture.describe())
+        load.settle(range(len(self._names)))
+        stand_in.arrivals.detach(self._names)
