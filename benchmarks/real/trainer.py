@@ -1,8 +1,8 @@
 """One worker of the real job. It uses only the public API, so that any release can run it.
 
-The model is Hugging Face's Llama, or only has its shapes. The trainer stands for a GPU: it sleeps through most of each
-step, and its optimizer moves a hundredth of the weights. The weights and the outer momentum are
-normal noise, which packs as those of a run under way do.
+The model is Hugging Face's Llama, or only has its shapes. The trainer stands for a GPU: it sleeps
+through most of each step, and its optimizer moves a hundredth of the weights. The weights and the
+outer momentum are normal noise, which packs as those of a run under way do.
 """
 
 import itertools
@@ -66,7 +66,7 @@ def build_model(job, dtype, device):
     layer = 4 * [(width, width)] + 3 * [(hidden, width)] + 2 * [(width,)]
     in_layers = job["billions"] * 1e9 - 2 * VOCABULARY * width
     depth = max(1, round(in_layers / sum(torch.Size(shape).numel() for shape in layer)))
-    if job["model"] == "llama":
+    if job.get("model") == "llama":
         from transformers import LlamaConfig, LlamaForCausalLM
 
         sizes = {"hidden_size": width, "intermediate_size": hidden, "num_hidden_layers": depth}

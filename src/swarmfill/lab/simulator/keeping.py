@@ -130,6 +130,8 @@ class Keeping:
     def _write(self, write: actions.Write) -> None:
         worker, is_marked = self._worker, write.marks is not actions.Marks.NONE
         self._world.trace(worker.name, f"writes a rescue file: {write.reason}")
+        if worker.life.is_early:
+            raise Violation(f"the early copy of {worker.name} has left a file")
         if worker.rolling or (
             write.step != worker.step if is_marked else not self.keeper.is_savable
         ):

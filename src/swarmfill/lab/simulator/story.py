@@ -113,6 +113,7 @@ class _Story:
         self._hosts, self._shelf = 0, Shelf(world)
         self._budget_bytes: int | None = None
         self._timing = random.Random(str(chance.getstate()[1][:4]))
+        self._leads = random.Random(f"early {chance.getstate()[1][:4]}")
 
     def new_host(self) -> Host:
         self._hosts += 1
@@ -243,7 +244,13 @@ class _Story:
 
     def _join(self) -> None:
         for _ in range(self._chance.choice((1, 1, 1, 3))):
-            self._world.join(self.new_host(), standby=self._chance.random() < 0.2)
+            host, standby = self.new_host(), self._chance.random() < 0.2
+            self._world.join(host, standby=standby, early_s=self._early_s())
+
+    def _early_s(self) -> float:
+        """Only a guarded state is pulled before its program calls."""
+        is_early = self._world.job.guarded and self._leads.random() < 0.6
+        return self._leads.choice((0.05, 0.5, 2.0, 6.0)) * self._leads.uniform(1, 2) * is_early
 
     def _odd_join(self) -> None:
         """Misconfigured newcomers, often more of them than there are members."""
@@ -366,7 +373,7 @@ class _Story:
         dead = [name for name, worker in self._world.workers.items() if worker.lane.dead]
         name = self._chance.choice(dead) if dead else self._victim().name
         self._world.kill(name, silent=self._chance.random() < 0.5)
-        self._world.join(self._world.network.hosts[name])
+        self._world.join(self._world.network.hosts[name], early_s=self._early_s())
 
     def _corrupt(self, victim: Worker | None = None) -> None:
         world, worker = self._world, victim or self._victim()

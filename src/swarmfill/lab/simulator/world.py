@@ -69,7 +69,9 @@ class World:
         for host in others:
             self.join(host, (founder.name,))
 
-    def join(self, host: Host, neighbors: Sequence[str] = (), standby: bool = False) -> Worker:
+    def join(
+        self, host: Host, neighbors: Sequence[str] = (), standby: bool = False, early_s: float = 0.0
+    ) -> Worker:
         """By default its neighbors are some of the members that it can dial, which may be dead."""
         if earlier := self.workers.get(host.name):
             earlier.kill()
@@ -82,7 +84,7 @@ class World:
         listed = tuple(neighbors or self.chance.sample(others, min(_NEIGHBORS, len(others))))
         self.trace(host.name, f"joins through {' '.join(listed)}")
         self.network.unplugged.discard(host.name)
-        worker = self.workers[host.name] = Worker(self, host, listed, standby=standby)
+        worker = self.workers[host.name] = Worker(self, host, listed, standby=standby, early_s=early_s)
         return worker
 
     def leave(self, name: str) -> None:
@@ -152,6 +154,15 @@ class World:
             self.checker.stopped(worker, error)
         worker.terminate(error)
         self.timeline.later(_RESTART_S, self._restart, worker)
+
+    def lost_early_copy(self, worker: Worker, error: SwarmfillError) -> None:
+        """Its program joins in the ordinary way."""
+        self.trace(worker.name, f"gives up its early copy: {error}")
+        if self.checker.calm and self.checker.latest and self.checker.latest.members:
+            raise Violation(f"{worker.name} lost its early copy in a healthy run: {error}")
+        worker.terminate()
+        left_s = worker.began_at - self.timeline.now
+        self.timeline.later(max(left_s, _RESTART_S), self._restart, worker)
 
     def closed(self, worker: Worker, error: SwarmfillError) -> None:
         """It says that it cannot go on, which is right only if its run has no members left."""
