@@ -7,6 +7,7 @@ unless that file says `new`. Beside a live run, it deletes the file and joins.
 
 import argparse
 import contextlib
+import gc
 import logging
 import math
 import signal
@@ -73,8 +74,10 @@ def train(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # There is nothing to save yet.
     config = swarmfill.Config.load()
     start = how_to_start(config, options)
-    swarmfill.prepare(config)  # It warms the links while PyTorch is imported.
+    if start == "join":
+        swarmfill.prepare(config)  # It pulls the state while PyTorch is imported.
 
+    gc.disable()  # Imports make no garbage, and collections take a quarter of their time.
     import torch
     from model import Model, Text
 
@@ -82,13 +85,18 @@ def train(options: argparse.Namespace) -> None:
 
     torch.manual_seed(0)
     device = "cuda" if torch.cuda.is_available() else "cpu"
-    text, model = Text(options.text), Model(options.width, options.layers).to(device)
+    with torch.device(
+        device if start == "new" else "meta"
+    ):  # Only a new run needs initial weights.
+        model = Model(options.width, options.layers)
+    text = Text(options.text)
     optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
     warmup = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / 20, 1))
     sampler = swarmfill.Sampler(len(text), options.batch_size, epochs=None)
-    replica = StreamingDiLoCo(
-        model, optimizer, warmup, inner_steps=options.inner_steps, clip_norm=1.0, sampler=sampler
-    )
+    settings = {"inner_steps": options.inner_steps, "clip_norm": 1.0, "device": device}
+    replica = StreamingDiLoCo(model, optimizer, warmup, sampler=sampler, **settings)
+    gc.freeze()
+    gc.enable()
     if start == "join":
         peer = replica.standby(config) if options.standby else replica.join(config)
     else:

@@ -10,9 +10,18 @@ import psutil
 import pytest
 
 from swarmfill import headroom
-from swarmfill.state.premapping import Reserve, lasting
+from swarmfill.state.premapping import Reserve, Use, taken
 
 SIZE = 96 << 20
+
+
+def lasting(size_bytes):
+    return taken(size_bytes, Use.STATE)
+
+
+def await_mapping(reserve):
+    while thread := reserve._thread:
+        thread.join()
 
 
 @pytest.fixture
@@ -23,7 +32,7 @@ def reserve():
 
 def test_writing_it_faults_no_page_in(reserve):
     reserve.fill(SIZE)
-    reserve._thread.join()
+    await_mapping(reserve)
     values = np.frombuffer(lasting(SIZE), np.uint8)
     before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
     values.fill(1)
@@ -36,13 +45,26 @@ def test_parts_that_are_taken_while_it_is_mapped_keep_their_values(reserve):
     for number, part in enumerate(parts, 1):
         assert not part.any() and not part.ctypes.data % mmap.PAGESIZE
         part.fill(number)
+    await_mapping(reserve)
     reserve.close()
     assert all((part == number).all() for number, part in enumerate(parts, 1))
 
 
+def test_it_maps_on_behind_what_has_been_taken_and_then_the_model(reserve):
+    reserve.fill(SIZE)
+    state = np.frombuffer(lasting(SIZE), np.uint8)
+    reserve.fill(SIZE, Use.MODEL)
+    await_mapping(reserve)
+    model = np.frombuffer(taken(SIZE, Use.MODEL), np.uint8)
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+    state.fill(1), model.fill(2)
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before < SIZE >> 22
+    assert (state == 1).all()
+
+
 def test_what_was_not_taken_is_freed(reserve):
     reserve.fill(SIZE)
-    reserve._thread.join()
+    await_mapping(reserve)
     kept, before = lasting(100), psutil.Process().memory_info().rss
     reserve.close()
     assert before - psutil.Process().memory_info().rss > SIZE / 2 and not any(kept)
@@ -63,4 +85,4 @@ def test_nothing_is_mapped_if_memory_is_short_or_the_state_has_been_built(reserv
     reserve.fill(SIZE)
     lasting(100)
     reserve.fill(SIZE // 4)
-    assert reserve._mapping is None
+    assert not reserve._regions

@@ -102,7 +102,7 @@ def test_a_rolling_join_takes_them_over_too(group, dials):  # noqa: F811
 
 def test_a_fork_has_none_of_the_warm_streams_and_does_them_no_harm(config, dials):
     preparation, _ = prepared(config, dials)
-    (link,) = preparation._dialer._early.values()
+    (link,) = preparation._prepared.dialer._early.values()
     until(lambda: link.warm_rate and link.counters.streams == link.counters.threads > 1)
     port = addresses.parse(link.address)[1]
     if not (child := os.fork()):
@@ -141,7 +141,7 @@ def test_a_sidecar_and_a_link_that_have_died_are_made_again(config, dials):
     preparation, sidecar = prepared(config, dials)
     sidecar.kill()
     dials[0]._loop.call_soon_threadsafe(dials[0].abort)
-    until(lambda: dials[0].closed and preparation._sidecar.failed)
+    until(lambda: dials[0].closed and preparation._prepared.sidecar.failed)
     trainer = Trainer(9)
     with swarmfill.join(trainer.state, trainer.apply, config) as worker:
         assert trainer.state["steps"] == worker.step
@@ -159,7 +159,7 @@ def test_one_that_is_closed_leaves_nothing_and_never_took_a_call(idle_neighbor, 
     files, threads = set(os.listdir("/proc/self/fd")), set(threading.enumerate())
     preparation, sidecar = prepared(idle_neighbor, dials)
     with preparation, pytest.raises(ConnectionRefusedError):
-        socket.create_connection(addresses.parse(preparation._sidecar.address))
+        socket.create_connection(addresses.parse(preparation._prepared.sidecar.address))
     assert not sidecar.is_running()
     until(lambda: set(threading.enumerate()) <= threads)
     until(lambda: set(os.listdir("/proc/self/fd")) <= files)

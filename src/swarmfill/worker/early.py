@@ -79,9 +79,9 @@ class EarlyPull:
             engine.finish_early(move, start, on_progress)
         except BaseException as error:
             condition.note_failed_join(state)
-            if not isinstance(error, JoinRefused) and not engine.sidecar.has_died:
+            if not isinstance(error, JoinRefused):
                 raise
-            log.warning("Pulling the state again: %s.", getattr(error, "reason", error))
+            log.warning("Pulling the state again: %s.", error.reason)
             return None
         self._engine = self._stand_in = None
         return engine

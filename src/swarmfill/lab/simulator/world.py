@@ -84,7 +84,9 @@ class World:
         listed = tuple(neighbors or self.chance.sample(others, min(_NEIGHBORS, len(others))))
         self.trace(host.name, f"joins through {' '.join(listed)}")
         self.network.unplugged.discard(host.name)
-        worker = self.workers[host.name] = Worker(self, host, listed, standby=standby, early_s=early_s)
+        worker = self.workers[host.name] = Worker(
+            self, host, listed, standby=standby, early_s=early_s
+        )
         return worker
 
     def leave(self, name: str) -> None:

@@ -108,10 +108,6 @@ class Launcher:
     def failed(self) -> bool:
         return bool(self._failures)
 
-    @property
-    def has_died(self) -> bool:
-        return self.failed and not self.was_interrupted
-
     def is_backlog_nearly_full(self) -> bool:
         """It counts one more, since the sidecar holds back an update that would pass the cap."""
         sizes = [size + events.UPDATE_OVERHEAD_BYTES for _, size in tuple(self._unapplied)]

@@ -8,8 +8,9 @@ import functools
 import logging
 import math
 import sys
+import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,6 +20,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from swarmfill import shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
 from swarmfill.data import resuming
@@ -72,6 +74,8 @@ T = TypeVar("T")
 
 _PRECISIONS = (torch.bfloat16, torch.float32)
 _NOTABLE_WAIT_S = 10.0
+_CHECK_PAUSE_S = 0.0002
+"""Between two parts, so that a sync which waits for the lock gets it."""
 
 
 class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
@@ -193,7 +197,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.convert = self._recut.convert
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
-        self.state.adopt = self._synced.adopt
+        self.state.adopt = self._adopt
         self.seeded = SeededGuard(weights)
         self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
@@ -253,6 +257,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.is_budgeted = True
         with self._landing.entering():
             return super()._enter(how, config, **options)
+
+    def _adopt(self, offered: Mapping[str, memoryview]) -> Collection[str]:
+        """An early copy has lain in memory since it was verified, so its parts are checked again."""
+        self._copied.update(range(len(self._synced.arrays)))
+        return self._synced.adopt(offered)
 
     @property
     def _memory(self) -> Memory:
@@ -355,12 +364,37 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def training(self) -> Iterator[None]:
         thread, self._life, self._late = None, forks.Owner("synced weights"), {}
         try:
-            with super().training():
+            with super().training(), self._checking_copied():
                 thread, self._fell_short = self._sync_thread, False
                 yield
         finally:
             self._life, self._fell_short = None, bool(thread and thread.fell_short)
             self._late, self._synced.trainer = thread.uncollected if thread else {}, None
+
+    @contextlib.contextmanager
+    def _checking_copied(self) -> Iterator[None]:
+        """Does during the first step what its commit would otherwise have to do."""
+
+        def check() -> None:
+            while not is_over.wait(_CHECK_PAUSE_S) and self._check_next_copied():
+                pass
+
+        is_over = threading.Event()
+        thread = threading.Thread(target=check, name="swarmfill-check", daemon=True)
+        has_started = bool(self._copied and self._synced.arrays) and shortage.try_start(thread)
+        try:
+            yield
+        finally:
+            is_over.set()
+            if has_started:
+                thread.join()
+
+    def _check_next_copied(self) -> bool:
+        """An offer takes the same lock, so none is made before the last check has ended."""
+        with self._synced.lock:
+            if has_any := bool(self._copied):
+                self._synced.check(self._copied.pop())
+            return has_any
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
@@ -508,7 +542,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _copy(self, sync: int) -> tuple[Copy[torch.Tensor], buffers.Values]:
         while self._copied:  # Damage that the model was given would spoil its offer for any part.
-            self._synced.check(self._copied.pop())
+            self._check_next_copied()
         part = self._schedule.part(sync)
         copy = self._synced.new_copy(part, self._live.dtype_of(part))
         self._live.read(part, copy.values)
