@@ -74,8 +74,7 @@ def train(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # There is nothing to save yet.
     config = swarmfill.Config.load()
     start = how_to_start(config, options)
-    if start == "join":
-        swarmfill.prepare(config)  # It pulls the state while PyTorch is imported.
+    swarmfill.prepare(config)  # It pulls the state while PyTorch is imported.
 
     gc.disable()  # Imports make no garbage, and collections take a quarter of their time.
     import torch

@@ -179,7 +179,8 @@ def test_other_settings_cost_only_the_copy(run, founder, config):
 
 @pytest.mark.parametrize("call", ["found", "restore"])
 def test_a_program_with_a_state_of_its_own_frees_it_first(run, founder, config, call):
-    assert not run.command("pull", str(file := run.folder / "run.safetensors"), "w0").exit_code
+    file = run.folder / "run.safetensors"
+    assert not run.command("pull", str(file), "w0").exit_code
     scheme = build(Model())
     with pulled(config) as early:
         arrays, sidecar = early._stand_in.outer.arrays, sidecar_of(early)

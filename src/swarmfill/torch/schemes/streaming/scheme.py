@@ -259,7 +259,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             return super()._enter(how, config, **options)
 
     def _adopt(self, offered: Mapping[str, memoryview]) -> Collection[str]:
-        """An early copy has lain in memory since it was verified, so its parts are checked again."""
+        """An early copy may have been verified long ago, so its parts are checked again."""
         self._copied.update(range(len(self._synced.arrays)))
         return self._synced.adopt(offered)
 
