@@ -10,8 +10,7 @@ from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.outcome import Outcome
 from swarmfill.state import pages
 from swarmfill.state.arrivals import Relay
-from swarmfill.state.layout import Description
-from swarmfill.state.parts import PartLoad
+from swarmfill.state.layout import Description, Load
 from swarmfill.updates.results import Update
 from swarmfill.worker.early import EarlyPull
 from swarmfill.worker.joining.preparation import Preparation
@@ -45,7 +44,7 @@ class EarlyState(HeldState):
         for memory in self.mapped.values():
             pages.hide_from_forks(memory, True)
 
-    def load(self, description: Description) -> PartLoad:
+    def load(self, description: Description) -> Load:
         self.arrivals.forget()
         return super().load(description)
 

@@ -21,8 +21,8 @@ from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.state import OuterState
 from swarmfill.roots import Seals
 from swarmfill.state import codec, pages
-from swarmfill.state.layout import Description, require_same
-from swarmfill.state.parts import PartLoad, Parts
+from swarmfill.state.layout import Description, Load, require_same
+from swarmfill.state.parts import Parts
 from swarmfill.updates.results import Update
 
 PARTS_NOTE = "streaming parts"
@@ -130,7 +130,7 @@ class HeldState:
 
         return _Step(describe, self._views)
 
-    def load(self, description: Description) -> PartLoad:
+    def load(self, description: Description) -> Load:
         require_same(self._specs, description.tensors)
         for name, theirs in _terms(_streaming_values(description)).items():
             if theirs != self._terms[name]:

@@ -222,7 +222,11 @@ class JoinReport:
     transfer_s: float
     join_s: float
     phases: Mapping[str, float]
-    """When each phase ended: pin, pull, replay, verify, admit, and confirm."""
+    """When each phase ended: pin, pull, replay, verify, admit, and confirm.
+
+    After an early pull they count from its start. It then also has: checked, when the copy was
+    complete; called, when the program joined; and move, when the copy had become its state.
+    """
     parts: int = 1
     """How many parts a rolling join pulled. 1 if the whole state was pulled at one step."""
     fallback: str = ""

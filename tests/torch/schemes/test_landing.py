@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -9,6 +10,8 @@ import torch
 from torch import nn
 
 import swarmfill
+from swarmfill.state.premapping import Use
+from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.transfer.fetch.rolling import Rolling
@@ -252,12 +255,25 @@ def test_no_run_is_founded_from_a_model_that_a_failed_join_has_written(
         assert torch.equal(joiner.live(), founder.live())
 
 
-def test_prepare_learns_the_states_size_and_the_state_takes_that_memory(configs):
-    founder = Wide(0, width=768)
-    with founder.replica.found(configs[0]), swarmfill.prepare(configs[1]) as prepared:
-        wait_for(lambda: prepared._reserve._mapping)
-        reserved, joiner = np.frombuffer(prepared._reserve._mapping, np.uint8), Wide(1, width=768)
-        assert all(np.may_share_memory(reserved, each) for each in joiner.synced.arrays)
-        with joiner.replica.join(configs[1]):
+@pytest.mark.parametrize("pulls_early", [False, True])
+def test_the_state_takes_the_memory_that_prepare_has_mapped(configs, pulls_early):
+    founder, config = Wide(0, width=768), replace(configs[1], reuse_state=not pulls_early)
+    with founder.replica.found(configs[0]), swarmfill.prepare(config) as prepared:
+        regions, last = prepared._prepared.reserve._regions, Use.MODEL if pulls_early else Use.STATE
+        wait_for(lambda: last in regions)
+        reserved, joiner = np.frombuffer(regions[Use.STATE].memory, np.uint8), Wide(1, width=768)
+        with joiner.replica.join(config):
+            assert all(np.may_share_memory(reserved, each) for each in joiner.synced.arrays)
             assert_equal_states(founder, joiner)
             assert joiner.has_the_synced_weights()
+
+
+def test_so_does_a_model_that_is_built_on_the_meta_device(configs):
+    founder = Wide(0, width=768)
+    with founder.replica.found(configs[0]), swarmfill.prepare(configs[1]) as prepared:
+        wait_for(lambda: Use.MODEL in prepared._prepared.reserve._regions)
+        reserved = np.frombuffer(prepared._prepared.reserve._regions[Use.MODEL].memory, np.uint8)
+        with torch.device("meta"):
+            model = torch.nn.Linear(768, 768)
+        StreamingDiLoCo(model, torch.optim.SGD(model.parameters()))
+        assert np.may_share_memory(reserved, model.weight.detach().numpy())

@@ -51,7 +51,7 @@ class Move:
         self._names = [each.name for each in description.tensors]
         self.adopted = {*adopt(dict(zip(self._names, capture.buffers(), strict=True)))}
         stand_in.part_with(self.adopted)
-        self._load = cast(PartLoad, state.load(description))
+        self._load = state.load(description)
         self._arrivals: Arrivals | None = arrivals_of(state)
 
     @classmethod
@@ -76,8 +76,8 @@ class Move:
 
     def finish(self) -> None:
         """The stand-in is complete, and nothing reads it any more."""
-        stand_in, load = self._stand_in, self._load
-        capture, store = stand_in.capture(), store_of(load)
+        stand_in, load = self._stand_in, cast(PartLoad, self._load)
+        capture, store = stand_in.capture(), store_of(self._load)
         for at, (name, content) in enumerate(zip(self._names, capture.buffers(), strict=True)):
             if content.nbytes and name not in self.adopted:
                 store.write([Range((at,), 0, content.nbytes)], [content])

@@ -115,7 +115,7 @@ class TrainingMeter:
 
 def join_of(report: JoinReport, ended_at_s: float) -> Join:
     """A promoted standby's join counts from its promotion. `ready` follows the last mark."""
-    began_s = report.phases.get("promoted", 0.0)
+    began_s = report.phases.get("promoted", report.phases.get("called", 0.0))
     marks = sorted((at - began_s, name) for name, at in report.phases.items() if at > began_s)
     ends = [(0.0, ""), *marks, (report.join_s, "ready")]
     phases_s: dict[str, float] = {}
