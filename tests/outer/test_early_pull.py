@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 
 import numpy as np
 import psutil
@@ -20,7 +19,7 @@ from swarmfill.worker.joining import reseeding
 from swarmfill.worker.joining.moving import Move
 from swarmfill.worker.life.early import Early
 from tests.cli.site import eventually
-from tests.outer.holding import Model, Run, build, kill
+from tests.outer.holding import SAMPLES, Model, Run, build, kill
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.conftest import own_constructors as own_constructors
 
@@ -40,10 +39,27 @@ def run(tmp_path):
         yield Run(tmp_path, stack)
 
 
+class Founder:
+    """It trains only when told to, so no joiner in this process has to outrun it."""
+
+    def __init__(self, config):
+        self.scheme = build(Model())
+        self.worker = self.scheme.found(config)
+        self._batches = self.worker.batches(range(SAMPLES))
+        self.pid = self.worker.core._engine.sidecar._process.result().pid
+
+    def train(self, steps=8):
+        for _ in range(steps):
+            self.scheme._model(next(self._batches)).backward()
+            self.worker.commit()
+
+
 @pytest.fixture
 def founder(run):
-    (trainer := run.trainer("w0")).train(2)
-    return trainer
+    with (made := Founder(run.config("w0"))).worker:
+        made.train(3)
+        yield made
+        made.worker.core.interrupt()
 
 
 @pytest.fixture
@@ -74,11 +90,10 @@ def on_meta():
 
 
 def assert_trains(scheme, worker):
-    for rows in worker.batches(range(10_000)):
+    for rows in worker.batches(range(SAMPLES)):
         scheme._model(rows).backward()
         if worker.name in worker.commit().contributors:
             break
-        time.sleep(0.02)
     assert worker.core.controls.mismatches == worker.statistics().reloads == 0
 
 
@@ -236,8 +251,8 @@ def test_an_interrupted_join_leaves_a_state_that_nobody_can_found_from(founder, 
         assert_trains(scheme, worker)
 
 
-def test_a_bit_that_flips_just_before_the_join_is_found_with_no_sync(run):
-    with build(Model()).found(run.config("w0")), pulled(config := run.config("w1", "w0")) as early:
+def test_a_bit_that_flips_just_before_the_join_is_found_with_no_sync(founder, config):
+    with pulled(config) as early:
         scheme = on_meta()
 
         def flip(_):

@@ -19,7 +19,7 @@ from swarmfill.state.layout import Description, State
 from swarmfill.transfer import Progress, Puller
 from swarmfill.updates.results import Update
 from swarmfill.worker.engine import Engine
-from swarmfill.worker.joining.moving import Move, StandIn
+from swarmfill.worker.joining.moving import Move, StandIn, obstacle_to_moving
 from swarmfill.worker.joining.preparation import Prepared
 
 log = logging.getLogger(__name__)
@@ -63,6 +63,7 @@ class EarlyPull:
     ) -> Engine | None:
         """The worker, with the verified copy in `state`. None if it has to start without that."""
         if start.members or _terms(config) != _terms(self._config):
+            log.info("The early pull is of no use: this worker starts otherwise than it prepared.")
             return None
         if (engine := self._engine) and on_start:
             on_start(engine.sidecar.interrupt)
@@ -72,11 +73,12 @@ class EarlyPull:
         if on_start and not engine:
             on_start(self._engine.sidecar.interrupt)
         engine = self._engine
-        if not (move := Move.begun(stand_in, state, apply)):
+        if obstacle := obstacle_to_moving(stand_in, state):
+            log.info("The early pull is of no use: %s.", obstacle)
             return None
         self.has_written = True
         try:
-            engine.finish_early(move, start, on_progress)
+            engine.finish_early(Move(stand_in, state, apply), start, on_progress)
         except BaseException as error:
             condition.note_failed_join(state)
             if not isinstance(error, JoinRefused):

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import logging
 from collections.abc import Callable, Collection, Mapping
 from typing import Protocol, cast
 
@@ -14,8 +13,6 @@ from swarmfill.state.parts import PartLoad, Parts, parts_of
 from swarmfill.state.store import Range
 from swarmfill.transfer.store import store_of
 from swarmfill.updates.results import Update
-
-log = logging.getLogger(__name__)
 
 Adopt = Callable[[Mapping[str, memoryview]], Collection[str]]
 """A state may have one as `adopt`. It makes that memory its own for those of the named tensors that
@@ -39,36 +36,36 @@ class StandIn(State, Protocol):
         """Gives their memory back to the kernel. By default, all."""
 
 
+def obstacle_to_moving(stand_in: StandIn, state: State) -> str:
+    """Leaves the state as it is. An ordinary join raises for any misfit that still holds then."""
+    if not (_adopt_of(state) and (parts := parts_of(state))):
+        return "this state is not one of StreamingDiLoCo"
+    if condition.may_be_last_copy(state):
+        return "this state has been in a run"
+    try:
+        state.load(stand_in.capture().describe())
+    except SwarmfillError:
+        return "this state does not fit the group's"
+    return "" if parts.encode() == stand_in.parts.encode() else "this state has other parts"
+
+
+def _adopt_of(state: State) -> Adopt | None:
+    return getattr(state, "adopt", None)
+
+
 class Move:
     """The pull goes on into the stand-in's memory, of which the state has adopted what it can."""
 
-    def __init__(
-        self, stand_in: StandIn, state: State, apply: Callable[[Update], object], adopt: Adopt
-    ) -> None:
+    def __init__(self, stand_in: StandIn, state: State, apply: Callable[[Update], object]) -> None:
         self.state, self.apply, self._stand_in = state, apply, stand_in
-        capture = stand_in.capture()
+        adopt, capture = _adopt_of(state), stand_in.capture()
+        assert adopt
         description = capture.describe()
         self._names = [each.name for each in description.tensors]
         self.adopted = {*adopt(dict(zip(self._names, capture.buffers(), strict=True)))}
         stand_in.part_with(self.adopted)
         self._load = state.load(description)
         self._arrivals: Arrivals | None = arrivals_of(state)
-
-    @classmethod
-    def begun(
-        cls, stand_in: StandIn, state: State, apply: Callable[[Update], object]
-    ) -> Move | None:
-        """None if the state does not fit, or has something to lose. It is then unchanged."""
-        adopt, parts = getattr(state, "adopt", None), parts_of(state)
-        if not (adopt and parts) or condition.may_be_last_copy(state):
-            return None
-        try:
-            state.load(stand_in.capture().describe())
-        except SwarmfillError as error:  # An ordinary join says so, if it still holds.
-            log.debug("The early copy does not fit: %s", error)
-            return None
-        is_alike = parts.encode() == stand_in.parts.encode()
-        return cls(stand_in, state, apply, adopt) if is_alike else None
 
     def attach(self) -> None:
         """From now on, the state hears of each adopted tensor that is complete."""

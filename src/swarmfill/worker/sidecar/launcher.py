@@ -121,7 +121,9 @@ class Launcher:
         folder = os.fspath(config.credentials)
         self.tell(pipe.Prepare(folder, tuple(config.neighbors), credentials.instance))
 
-    def start(self, config: Config, credentials: Credentials, unit: str, is_early: bool = False) -> None:
+    def start(
+        self, config: Config, credentials: Credentials, unit: str, is_early: bool = False
+    ) -> None:
         """Until it has its settings, the sidecar does nothing, and its port refuses callers."""
         with self._port:
             listen(self._port, config.listen)
