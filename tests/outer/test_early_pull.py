@@ -169,7 +169,7 @@ def test_it_keeps_the_seeded_state_recent(founder, config, monkeypatch):
     taken = []
     monkeypatch.setattr(EarlyState, "take_seeded", lambda *given: taken.append(given))
     with pulled(config) as early:
-        eventually(lambda: early._engine._arrays.reseeder.fetched)
+        eventually(lambda: founder.train(1) or early._engine._arrays.reseeder.fetched)
         with on_meta().join(config):
             assert taken
 

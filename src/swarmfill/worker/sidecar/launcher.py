@@ -132,8 +132,8 @@ class Launcher:
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         revoked, patience_s = tuple(revocation.restored), shortage.PATIENCE_S
         who = credentials.name, credentials.role, credentials.instance
-        terms = unit, self.address, _log_level(), revoked, patience_s, is_early
-        self.tell(pipe.Start(settings, *who, *terms))
+        terms = *who, unit, self.address, _log_level(), revoked, patience_s, is_early
+        self.tell(pipe.Start(settings, *terms))
 
     def call(self) -> None:
         """The program has taken over an early worker, and may have set up its logging since."""
