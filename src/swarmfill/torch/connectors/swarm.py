@@ -17,6 +17,7 @@ import torch.distributed as dist
 from swarmfill.config import Config, require_whole
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
+from swarmfill.outer.early_state import prepare
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
 from swarmfill.torch.state.names import peeled
@@ -70,7 +71,7 @@ class Swarm:
         self._order: orders.Order = "join"
         if self._leads:
             self._order = orders.how_to_start(self._config, checkpoint, closed)
-            api.prepare(self._config)
+            prepare(self._config)
         self._noticed = threading.Event()
         self._has_begun = False
         self.worker: Worker
