@@ -209,8 +209,9 @@ def test_a_program_with_a_state_of_its_own_frees_it_first(run, founder, config, 
 
 def test_it_is_no_standby_and_no_survivor(run, founder, config):
     config = dataclasses.replace(config, stable=True, wanted_size=5)
-    with pulled(config):
-        founder.train()
+    with pulled(config) as early:
+        step = founder.worker.core.step + 3
+        eventually(lambda: founder.train(1) or (early._engine.life.step > step and learners(run)))
         status = run.status("w0")
         assert (status["joining"], status["standbys"]) == (["w1"], [])
         assert [each["name"] for each in status["group"]["members"]] == ["w0"]
