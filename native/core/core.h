@@ -281,6 +281,8 @@ PyObject *copy_values(PyObject *module, PyObject *args);
 PyObject *copy_strided(PyObject *module, PyObject *args);
 PyObject *forms(PyObject *module, PyObject *args);
 PyObject *are_same(PyObject *module, PyObject *args);
+PyObject *oddities(PyObject *module, PyObject *args);
+PyObject *walk_tree(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
 PyObject *advise(PyObject *module, PyObject *args);
 PyObject *delete_if_exit_succeeds(PyObject *module, PyObject *args);

@@ -124,6 +124,12 @@ def copy_strided(to: object, source: object, threads: int, /) -> None:
 def forms(ndarray: type, arrays: list[Any], /) -> bytes:
     """The address, shape and strides of each numpy array, and the identity of its dtype."""
 
+def oddities(ndarray: type, arrays: list[Any], /) -> tuple[list[int], list[int], bool]:
+    """The fields of `state.arrays.Oddities`."""
+
+def walk_tree(root: Any, outline: Any, grammar: tuple[Any, ...], found: tuple[Any, ...], /) -> Any:
+    """The walk of `state.outline.Outline`, which has the arguments' meaning."""
+
 def are_same(items: Iterator[Any], others: list[Any], /) -> bool:
     """Whether both have the very same objects, in the same order."""
 

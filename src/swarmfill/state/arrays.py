@@ -7,9 +7,10 @@ import ctypes
 import functools
 import itertools
 import math
+import operator
 import os
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
@@ -22,10 +23,12 @@ from swarmfill.state.layout import Tensor
 from swarmfill.state.placement import Place, PlacementPlan, Places, Strides, c_strides
 
 Array = NDArray[Any]
+T = TypeVar("T")
 
 _BYTE = np.dtype(np.uint8)
 _CASTABLE = frozenset(map(np.dtype, "?bBhHiIlLfd"))
 """Python itself can view these as bytes, in half of the time."""
+_DTYPE, _SHAPE, _NBYTES = map(operator.attrgetter, ("dtype", "shape", "nbytes"))
 _cached_name = functools.cache(str)
 _first_byte = ctypes.c_char.from_buffer
 
@@ -39,13 +42,52 @@ _CACHED_BYTES = 64 << 10
 one value of each cache line that it reads."""
 
 
+class Oddities(NamedTuple):
+    """What is unusual among some arrays, so that the rest can be dealt with in bulk."""
+
+    unusual: list[int]
+    """The places of those that are empty or unaligned, or have other strides than C's."""
+    locked: list[int]
+    has_views: bool
+
+
+def oddities(found: Iterable[Array]) -> Oddities:
+    return Oddities(*_native.oddities(np.ndarray, list(found)))
+
+
+def dtypes_of(found: Iterable[Array]) -> list[np.dtype[Any]]:
+    return list(map(_DTYPE, found))
+
+
 def dtype_name(dtype: np.dtype[Any]) -> str:
     """Types of records can be equal and yet have different names, so theirs are not cached."""
     return _cached_name(dtype) if dtype.names is None else str(dtype)
 
 
-def spec_of(name: str, array: Array) -> Tensor:
-    return Tensor(name, dtype_name(array.dtype), array.shape, array.nbytes)
+def specs_of(named: Mapping[str, Array]) -> tuple[Tensor, ...]:
+    found = named.values()
+    kinds = _by_dtype(dtype_name, found)
+    return tuple(map(Tensor, named, kinds, map(_SHAPE, found), map(_NBYTES, found)))
+
+
+def _by_dtype(function: Callable[[np.dtype[Any]], T], found: Iterable[Array]) -> Iterator[T]:
+    """Its result for each array's type, from one call for each type."""
+    ids = list(map(id, dtypes := dtypes_of(found)))
+    results = {key: function(dtype) for key, dtype in dict(zip(ids, dtypes, strict=True)).items()}
+    return map(results.__getitem__, ids)
+
+
+def all_own_bytes(found: Sequence[Array], otherwise: memoryview) -> list[memoryview]:
+    """What `own_bytes` gives for each."""
+    is_plain = list(_by_dtype(_CASTABLE.__contains__, found))
+    for at in oddities(found).unusual:
+        is_plain[at] = False
+    views = map(memoryview, cast("Iterator[bytes]", itertools.compress(found, is_plain)))
+    plain = map(memoryview.cast, views, itertools.repeat("B"))
+    if all(is_plain):
+        return list(plain)
+    pairs = zip(found, is_plain, strict=True)
+    return [next(plain) if fits else own_bytes(array, otherwise) for array, fits in pairs]
 
 
 def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
@@ -117,17 +159,20 @@ def rebuild_scalar(plain: Any) -> Any:
 def places_of(arrays: Mapping[str, Array], own: Sequence[memoryview] = ()) -> dict[str, Place]:
     """`own` has what `own_bytes` gives for each, if that is at hand."""
     names, values = list(arrays), list(arrays.values())
+    if not ((odd := oddities(values)).unusual or odd.has_views):
+        return {}
     unusual: dict[int, Strides | None] = {}
-    extents = [array.nbytes for array in values]
+    extents = list(map(_NBYTES, values))
     belows: dict[int, int] = {}
-    for at, array in enumerate(values):
+    for at in odd.unusual:
+        array = values[at]
         usual = (array.itemsize,) if array.ndim == 1 else c_strides(array.shape, array.itemsize)
         if array.strides != usual and array.size:
             unusual[at] = array.strides
             belows[at], extents[at] = _reach(array.shape, array.strides, array.itemsize)
         elif not array.flags.aligned:
             unusual[at] = None
-    if not unusual and all(array.base is None for array in values):
+    if not (unusual or odd.has_views):
         return {}
     # numpy makes an object of its own to tell an address, which takes five times as long.
     lows = [

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import operator
 from collections.abc import Collection, Hashable, Mapping, Sequence
 from typing import Any
@@ -41,7 +42,8 @@ class Flat:
         if last and outline.has_arrays_of(last._outline):
             self.arrays, self.memory = last.arrays, last.memory
             return
-        self.arrays = dict(sorted(outline.arrays.items(), key=operator.itemgetter(0)))
+        names = sorted(outline.arrays)
+        self.arrays = dict(zip(names, map(outline.arrays.__getitem__, names), strict=True))
         self.memory = Memory(self.arrays)
         if last and self.memory.tensors == last.memory.tensors:
             self.memory.tensors = last.memory.tensors
@@ -133,10 +135,15 @@ class Memory:
 
     def __init__(self, named: Mapping[str, Array]) -> None:
         self._named, self._arrays = named, list(named.values())
-        self.tensors = tuple(map(arrays.spec_of, named, self._arrays))
-        self._own = [arrays.own_bytes(array, _NONE) for array in self._arrays]
-        self._copied = [at for at, own in enumerate(self._own) if own is _NONE]
-        self.is_slight = sum(tensor.nbytes for tensor in self.tensors) <= SLIGHT_BYTES
+        self.tensors = arrays.specs_of(named)
+        self._own = arrays.all_own_bytes(self._arrays, _NONE)
+        is_copied = map(operator.is_, self._own, itertools.repeat(_NONE))
+        self._copied = list(itertools.compress(itertools.count(), is_copied))
+        self.is_slight = sum(map(operator.attrgetter("nbytes"), self.tensors)) <= SLIGHT_BYTES
+        self.is_read_only = any(
+            self._own[at] is not _NONE for at in arrays.oddities(self._arrays).locked
+        )
+        """Whether an array was read-only when this was made, whatever its flag is now."""
         self._memo: dict[str, Any] = {}
 
     def memo(self) -> dict[str, Any]:
@@ -146,11 +153,6 @@ class Memory:
     @functools.cached_property
     def places(self) -> dict[str, Place]:
         return arrays.places_of(self._named, self._own)
-
-    @property
-    def is_read_only(self) -> bool:
-        """Whether an array was read-only when this was made, whatever its flag is now."""
-        return any(each.readonly for each in self._own if each is not _NONE)
 
     def buffers(self) -> Sequence[memoryview]:
         copied = self.copied()

@@ -1,13 +1,14 @@
 """Knows an array again without keeping it alive, and without stopping its `resize`.
 
 numpy refuses to resize an array that has a weak reference. So others refer to a token, and the
-array's only weak reference is here. It is left off while a `Hold` keeps the array alive anyway.
+array's weak references are all here. They are left off while a `Hold` keeps the array alive anyway.
 """
 
 from __future__ import annotations
 
+import itertools
 import weakref
-from collections.abc import Iterable
+from collections.abc import Collection
 
 import numpy as np
 
@@ -22,6 +23,9 @@ class _Token:
 # looks at the other afterwards, which leaves no token unwatched.
 _tokens: dict[int, _Token] = {}
 _held: dict[int, dict[int, Array]] = {}
+_lent: dict[int, weakref.ref[Array] | None] = {}
+"""The arrays that were writable when the program handed them over. A whole state's are noted at
+once, so they get no tokens. None stands for one that is held."""
 
 
 def token_of(owner: object) -> object:
@@ -33,20 +37,38 @@ def token_of(owner: object) -> object:
     return token
 
 
+def note_lent(arrays: Collection[Array], is_held: bool) -> None:
+    for key, known in list(_lent.items()):
+        if known and known() is None:
+            _lent.pop(key, None)
+    refs = itertools.repeat(None) if is_held else map(weakref.ref, arrays)
+    _lent.update(zip(map(id, arrays), refs, strict=False))
+
+
+def was_lent(array: Array) -> bool:
+    known = _lent.get(id(array), False)
+    return known is None or (known is not False and known() is array)
+
+
 class Hold:
     """Keeps these arrays alive, and free of weak references."""
 
-    def __init__(self, arrays: Iterable[Array]) -> None:
-        _held[id(self)] = held = {id(each): each for each in arrays}
+    def __init__(self, arrays: Collection[Array]) -> None:
+        _held[id(self)] = held = dict(zip(map(id, arrays), arrays, strict=True))
         weakref.finalize(self, _let_go, id(self)).atexit = False
         for token in filter(None, map(_tokens.get, held)):
             token.watcher = None
+        for key in filter(_lent.get, held):
+            if was_lent(held[key]):
+                _lent[key] = None
 
 
 def _let_go(hold: int) -> None:
-    for key, array in _held.pop(hold).items():
-        if key in _tokens:
-            _watch(array)
+    held = _held.pop(hold)
+    for key in held.keys() & list(_tokens):
+        _watch(held[key])
+    free = set(held).difference(*list(_held.values()))
+    _lent.update({key: weakref.ref(held[key]) for key in free if _lent.get(key, False) is None})
 
 
 def _watch(array: Array) -> None:

@@ -16,19 +16,18 @@ import numpy as np
 from swarmfill.errors import UnsupportedValue
 from swarmfill.state import arrays
 from swarmfill.state.arrays import Array
-from swarmfill.state.identity import token_of
-
-_lent = WeakValueDictionary[int, object]()
-"""The arrays that were writable when the program handed them over, to this tree or an earlier."""
+from swarmfill.state.identity import note_lent, token_of, was_lent
 
 
 class Locks:
     """It refers to no array strongly, since that would keep alive those that `apply` replaces."""
 
-    def __init__(self, built: Mapping[str, Array]) -> None:
-        _lent.update({id(each): token_of(each) for each in built.values() if not is_locked(each)})
+    def __init__(self, built: Mapping[str, Array], is_held: bool = False) -> None:
+        locked = locked_in(built)
+        writable = [each for name, each in built.items() if name not in locked] if locked else None
+        note_lent(built.values() if writable is None else writable, is_held)
         self._locked: WeakValueDictionary[tuple[str, int], object]
-        self.loaded(built, [name for name, each in built.items() if is_locked(each)])
+        self.loaded(built, locked)
 
     def lasting(self, named: Mapping[str, Array]) -> tuple[str, ...]:
         """This tree's `Placement.locked`."""
@@ -40,7 +39,7 @@ class Locks:
 
     def keeps(self, name: str, array: Array, lasting: Collection[str]) -> bool:
         """Whether a load leaves this array in the tree, as far as its flag decides that."""
-        return not is_locked(array) or id(array) in _lent or name in lasting
+        return not is_locked(array) or was_lent(array) or name in lasting
 
     def require_loadable(self, named: Mapping[str, Array], lasting: Collection[str]) -> None:
         """For a first load, in which every array is one that the program built."""
@@ -50,7 +49,7 @@ class Locks:
 
     def is_writable(self, array: Array) -> bool:
         """Whether nothing but a flag of numpy's protects its memory."""
-        if not is_locked(array) or id(array) in _lent:
+        if not is_locked(array) or was_lent(array):
             return True
         if any(n > 1 and not step for n, step in zip(array.shape, array.strides, strict=True)):
             return False  # A broadcast has no room for other values.
@@ -61,6 +60,12 @@ class Locks:
 
 def is_locked(array: Array) -> bool:
     return not array.flags.writeable
+
+
+def locked_in(named: Mapping[str, Array]) -> dict[str, int]:
+    """The read-only arrays' names and places."""
+    names = list(named) if (places := arrays.oddities(named.values()).locked) else []
+    return {names[at]: at for at in places}
 
 
 def unlocked(array: Array) -> Array:

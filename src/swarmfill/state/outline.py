@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -20,6 +20,7 @@ _ARRAYS = frozenset((np.ndarray, np.memmap))
 _IMMUTABLE = frozenset((type(None), bool, int, float, str, bytes))
 _MARK = secrets.token_bytes(16)
 _GAP = msgspec.Raw(_MARK)
+_GRAMMAR = *map(frozenset, (_ARRAYS, MAPPINGS, CONTAINERS)), _GAP, codec.MAX_DEPTH, codec.EXTENSION
 
 
 class _Gap(msgspec.Struct, gc=False):
@@ -47,12 +48,12 @@ class Outline:
         self._kept: list[bool] = []  # For each item of those: it is no gap.
         if type(root) not in CONTAINERS:
             codec.encode(root)  # Raises, since it is of a subclass.
-        self._between = msgspec.msgpack.encode(self._walk(root, "", ())).split(_MARK)
+        self._between = msgspec.msgpack.encode(self._walk(root)).split(_MARK)
         self._mappings = [each for each in self._containers if type(each) in MAPPINGS]
         self._lengths = list(map(len, self._containers))
         self._keys, self._items = list(self._live_keys()), list(self._live_items())
         self._arrays = list(self.arrays.values())
-        self._dtypes = [array.dtype for array in self._arrays]  # So that none's `id` is used again.
+        self._dtypes = arrays.dtypes_of(self._arrays)  # So that none's `id` is used again.
         self._forms = _native.forms(np.ndarray, self._arrays)
         """With the addresses, since two calls of `resize` can move an array and keep its shape."""
         self.values = b""
@@ -133,57 +134,31 @@ class Outline:
             start = end + len(after)
         return changes if start == len(values) else None
 
-    def _walk(self, container: Any, path: str, trail: Path) -> Any:
-        """Its tagged form, or `_GAP` if it is not the root and has no array."""
-        first_gap, is_mapping = len(self._gaps), type(container) in MAPPINGS
-        keys: Sequence[Any] = list(container) if is_mapping else range(len(container))
-        tagged, depth = [], len(trail)
-        prefix, is_deep = codec.child_path(path, ""), depth + 2 > codec.MAX_DEPTH
-        for key, item in zip(keys, _items_of(container), strict=True):
-            inner = prefix + key if type(key) is str else codec.child_path(path, key)
-            steps = trail + (key,)  # noqa: RUF005 (it takes half as long)
-            found: Any = _GAP
-            if type(item) in _ARRAYS:
-                if is_deep:
-                    codec.require_depth(inner, depth + 2)
-                self.array_ids[steps] = identity = id(item)
-                name = self._name(item, identity, inner)
-                found = (codec.EXTENSION, ("str", name))
-            elif type(item) in CONTAINERS:
-                codec.require_depth(inner, depth + 1)
-                found = self._walk(item, inner, steps)
-            if found is _GAP:
-                self._gaps.append(_Gap(container, key, inner, steps))
-            tagged.append(found)
-        kept = [each is not _GAP for each in tagged]
-        if depth and not any(kept):
-            del self._gaps[first_gap:]
-            return _GAP
-        self._containers.append(container)
-        self._kept += kept
-        if type(container) is not tuple:
-            self._container_ids[trail] = id(container)
-        if not is_mapping:
-            return type(container).__name__, tagged
-        tagged_keys = [
-            ("str", key)
-            if type(key) is str and codec.is_utf8(key)
-            else msgspec.Raw(codec.encode(key, arrays.reduce_scalar, path, depth + 1))
-            for key in keys
-        ]
-        return type(container).__name__, list(zip(tagged_keys, tagged, strict=True))
+    def _walk(self, root: Any) -> Any:
+        """Returns the tagged form of the tree, with `_GAP` for each subtree that has no array."""
+        gaps: list[tuple[Any, Any, str, Path]] = []
+        ids = self.array_ids, self.names, self._container_ids
+        found = self.arrays, *ids, gaps, self._containers, self._kept
+        tagged = _native.walk_tree(root, self, _GRAMMAR, found)
+        self._gaps = list(itertools.starmap(_Gap, gaps))
+        return tagged
 
-    def _name(self, array: Array, identity: int, path: str) -> str:
-        if identity in self.names:
-            return self.names[identity]
+    # What the native walk calls, for whatever is not plainly in order.
+
+    _require_depth = staticmethod(codec.require_depth)
+
+    def _require_sendable(self, array: Array, path: str) -> None:
         if not codec.is_utf8(path):
             raise UnsupportedValue(path, "an array's path must be text that UTF-8 can encode")
         if array.dtype.hasobject:
             raise UnsupportedValue(path, "an array of Python objects has no bytes to send")
         if path in self.arrays:
             raise UnsupportedValue(path, "two arrays have this path; rename a key")
-        self.names[identity], self.arrays[path] = path, array
-        return path
+
+    def _tag_key(self, key: object, path: str, depth: int) -> object:
+        if type(key) is str and codec.is_utf8(key):
+            return "str", key
+        return msgspec.Raw(codec.encode(key, arrays.reduce_scalar, path, depth))
 
     def _live_keys(self) -> Iterator[Any]:
         return itertools.chain.from_iterable(self._mappings)

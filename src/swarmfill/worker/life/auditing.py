@@ -133,12 +133,12 @@ class Auditing:
         standing = life.standing
         if not (standing and life.is_verified) or standing.step > life.step:
             return
-        hurried = life.is_joining and not (
-            standing.sole_proven_member or life.verification.disputes
-        )
+        is_new = life.is_joining and not life.verification.disputes
+        hurried = is_new and not standing.sole_proven_member
         if standing.rank is None and (life.check.root or not hurried):
-            # Any news leads here. A large state is checked again when the audit result comes.
-            again = life.check.is_sealed and (life.is_needed or not (yield from self._is_dear()))
+            # Any news leads here. The state is checked anyway before each update and gradient.
+            can_wait = (is_new and not life.check.parts) or (yield from self._is_dear())
+            again = life.check.is_sealed and (life.is_needed or not can_wait)
             yield from self.inspect() if again else life.check.hash()
             yield from self.repair_parts()
             if self._root_report != life.last_report:
