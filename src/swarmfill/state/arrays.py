@@ -10,7 +10,7 @@ import math
 import operator
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
@@ -82,8 +82,9 @@ def all_own_bytes(found: Sequence[Array], otherwise: memoryview) -> list[memoryv
     is_plain = list(_by_dtype(_CASTABLE.__contains__, found))
     for at in oddities(found).unusual:
         is_plain[at] = False
-    views = map(memoryview, cast("Iterator[bytes]", itertools.compress(found, is_plain)))
-    plain = map(memoryview.cast, views, itertools.repeat("B"))
+    view_of: Any = memoryview  # Its overloads are too much for `map`'s.
+    views = map(view_of, itertools.compress(found, is_plain))
+    plain: Iterator[memoryview] = map(view_of.cast, views, itertools.repeat("B"))
     if all(is_plain):
         return list(plain)
     pairs = zip(found, is_plain, strict=True)

@@ -46,8 +46,8 @@ def note_lent(arrays: Collection[Array], is_held: bool) -> None:
 
 
 def was_lent(array: Array) -> bool:
-    known = _lent.get(id(array), False)
-    return known is None or (known is not False and known() is array)
+    known = _lent.get(id(array), lambda: None)
+    return known is None or known() is array
 
 
 class Hold:

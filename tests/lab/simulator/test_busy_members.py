@@ -76,3 +76,17 @@ def test_a_joiner_waits_for_members_that_are_cut_off_during_its_pull():
     world.heal()
     world.run_until(lambda: joiner.join_s or said("fails"), "it did not join")
     assert not said("fails")
+
+
+@pytest.mark.parametrize("after_s", [-3, 0.5], ids=["before it comes", "during its pull"])
+def test_a_joiner_in_a_region_that_is_cut_off_waits_for_it_to_come_back(after_s):
+    world = group("aabbcc", part_bytes=PARTS[:8], transfer_s=1.0)
+    take_steps(world, 6)
+    said, sides = listen(world), (["w4", "w5", "new"], ["w0", "w1", "w2", "w3"])
+    world.timeline.later(3 + after_s, world.cut, *sides)
+    world.timeline.run(3)
+    joiner = world.join(Host("new", "c"), ["w4", "w5"])
+    world.timeline.run(150)
+    world.heal()
+    world.run_until(lambda: joiner.join_s or said("fails"), "it did not join")
+    assert not said("fails")

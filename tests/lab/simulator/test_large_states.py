@@ -200,3 +200,21 @@ def test_the_step_after_a_new_proposers_first_is_audited():
     next_step(world)
     world.timeline.run(0.05)
     assert_a_flip_is_left_out_after_the_proposers_death(world)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_joiner_hashes_its_state_once_and_then_only_around_each_update(monkeypatch, seed):
+    world, looks, inspect = group("abc", seed, part_bytes=(1 << 16,) * 4), [], SelfCheck.inspect
+    take_steps(world, 3)
+    world.timeline.run(seed / 10)
+    joiner = world.join(Host("new", "b"))
+
+    def counted(check):
+        if check is joiner.life.check and joiner.life.is_joining:
+            looks.append(joiner.life.step)
+        return inspect(check)
+
+    monkeypatch.setattr(SelfCheck, "inspect", counted)
+    world.run_until(lambda: joiner.join_s, "it did not join")
+    assert len(looks) <= joiner.life.step - joiner.pulls.pulled.step + 1
+    assert len(looks) == len({*looks})

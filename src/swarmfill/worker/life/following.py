@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from swarmfill.errors import CredentialsError, HandedOver, JoinRefused, WorkerClosed
 from swarmfill.group import events
+from swarmfill.transfer.fetch.join import NotYet
 from swarmfill.worker import effects
 from swarmfill.worker.checking import verification
 from swarmfill.worker.life.auditing import Auditing
@@ -38,7 +39,7 @@ class Following:
             if life.news:
                 yield from self.take(life.news.popleft())
             elif patience_s:
-                raise JoinRefused(life.stalled or f"the group was silent for {patience_s:.0f} s")
+                raise NotYet(life.stalled or f"the group was silent for {patience_s:.0f} s")
 
     def reach(self, step: int) -> Flow[None]:
         """It ends sooner if the run is recovered from this worker, which then has no such step."""
