@@ -90,3 +90,16 @@ def test_a_joiner_in_a_region_that_is_cut_off_waits_for_it_to_come_back(after_s)
     world.heal()
     world.run_until(lambda: joiner.join_s or said("fails"), "it did not join")
     assert not said("fails")
+
+
+def test_a_joiner_whose_donors_have_died_silently_asks_its_other_neighbors():
+    """The last of them was no member when the pull began."""
+    world = group("aaa", part_bytes=PARTS, transfer_s=2.0)
+    take_steps(world, 4)
+    said, joiner = listen(world), world.join(Host("new", "z"), ["w0", "later"])
+    world.timeline.run(1)
+    world.cut(["new"], ["w0", "w1", "w2"])
+    world.timeline.run(30)
+    world.join(Host("later"))
+    world.timeline.run(30)
+    assert "later" in joiner.pulls.pulled.bytes_by_source and not said("fails")

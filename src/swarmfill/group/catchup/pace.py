@@ -120,7 +120,8 @@ class LearnerPace:
     def overtaken(self, refused_at: float) -> Shortfall | None:
         """Whether the links are why its updates were dropped. Large ones are, before any trial.
 
-        Nothing is sent after a refusal, so the time since then says nothing of the links.
+        Nothing is sent after a refusal, so the time since then says nothing of the links. Nor does
+        a source that has sent nothing at all, as one does that has fallen behind itself.
         """
         if not (announced := [each for each in self._announced if each[1].at <= refused_at]):
             return None
@@ -130,7 +131,7 @@ class LearnerPace:
         needed = (last.made_bytes - first.made_bytes) / took_s
         carried = sum(last.since(first)) / took_s
         lag = last_step - first_step + 1
-        return Shortfall(needed, carried, lag) if _PULL_MARGIN * carried < needed else None
+        return Shortfall(needed, carried, lag) if 0 < _PULL_MARGIN * carried < needed else None
 
     def _note_delay(self, step: int, foremost: Peer, count: _Count) -> None:
         now, announced = self._context.clock.now, self._announced

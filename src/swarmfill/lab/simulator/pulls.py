@@ -203,7 +203,8 @@ class Pulls:
             known = dict.fromkeys([*sources, *worker.sidecar.node.addresses()])
             known.pop(worker.name, None)
             best = sorted(known, key=lambda each: (each not in sources[:1], each not in neighbors))
-            neighbors = tuple(best[:_REPAIR_DONORS]) or neighbors
+            more = neighbors if worker.life.awaits_members else ()
+            neighbors = tuple(dict.fromkeys((*best[:_REPAIR_DONORS], *more))) or neighbors
         join, discovery = self._world.chance.randbytes(8), self._world.job.discovery
         self._terms = Terms(
             worker.name,

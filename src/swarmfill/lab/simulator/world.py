@@ -201,6 +201,9 @@ class World:
                     if self._stranded(worker):
                         self.trace(worker.name, "knows no live member, and is restarted")
                         self._restart(worker)
+                if self._waits_for_the_dead(worker):
+                    self.trace(worker.name, "waits for members that are dead, and is restarted")
+                    self._restart(worker)
                 if self._walled_out(worker):
                     self.trace(worker.name, "can dial no member that it knows, and is restarted")
                     self._restart(worker)
@@ -267,6 +270,17 @@ class World:
             and not any(standby.name in each.members for each in views)
             and self._quorate()
         )
+
+    def _waits_for_the_dead(self, joiner: Worker) -> bool:
+        """It says that it waits, and no worker that it knows of has a state to give.
+
+        It cannot tell a silent death from a cut. It would give up after ten minutes.
+        """
+        if not joiner.life.awaits_members:
+            return False
+        known = {*joiner.sidecar.node.addresses(), *joiner.neighbors}
+        others = (each.sidecar for each in self.live() if each.name in known)
+        return not any(each.node.member or each.donor.held for each in others)
 
     def _walled_out(self, worker: Worker) -> bool:
         """It says that it is stalled, and the group that trains on cannot call it back."""

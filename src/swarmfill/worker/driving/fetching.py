@@ -85,7 +85,10 @@ class Fetching:
         waits = self._life.is_joining and not self._life.is_early
         give_up_at = time.monotonic() + (config.founder_wait_s if waits else 0)
         while True:
-            puller = self._open_puller(pull.run, self._pullers.donors(pull.run, pull.sources))
+            donors = self._pullers.donors(pull.run, pull.sources)
+            if pull.run and self._life.awaits_members:  # Those that it knows may all be dead.
+                donors += config.neighbors
+            puller = self._open_puller(pull.run, donors)
             try:
                 loaded = self._pulls.begin(puller, *terms)
             except NoRunFound as refusal:

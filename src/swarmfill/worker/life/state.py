@@ -60,6 +60,8 @@ class LifeState:
         """By run, the first step from which the updates may still be kept."""
         self.standing: events.Standing | None = None
         self.stalled = ""
+        self.waiting_since: float | None = None
+        """When its join first had to wait for members that were busy or silent."""
         self.pulls = 0
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
@@ -113,6 +115,10 @@ class LifeState:
             yield
         finally:
             self.phase = before
+
+    @property
+    def awaits_members(self) -> bool:
+        return self.is_joining and self.waiting_since is not None
 
     @property
     def is_joining(self) -> bool:
