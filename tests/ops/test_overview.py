@@ -1,5 +1,6 @@
 """`status` shows whether a run learns, who does the work, and who came and went."""
 
+import asyncio
 import contextlib
 import importlib.metadata
 import io
@@ -14,6 +15,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from rich.console import Console
 
 import swarmfill
@@ -21,6 +23,8 @@ from swarmfill.cli import status_page
 from swarmfill.group.link_times import DOWN, UP, LinkTimes
 from swarmfill.group.log.records import Member, Record
 from swarmfill.group.members.change_log import Departures
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import overview as gathering
 from swarmfill.ops import wire
 from swarmfill.ops.metrics import families
 from swarmfill.ops.overview import overview
@@ -195,3 +199,28 @@ def test_a_member_that_cannot_be_dialled_is_reported_in_a_watch(site):
         finally:
             watch.kill()
     assert report["release"] == RELEASE
+
+
+def test_members_ask_each_other_in_a_large_group_and_none_is_left_out(run, monkeypatch):
+    monkeypatch.setattr(gathering, "_DIRECTLY", 0)
+    asked, ask_all, operator = [], gathering.ask_all, Credentials.load(run.keys["operator"])
+
+    async def noted(addresses, *rest):
+        asked.extend(addresses := list(addresses))
+        return await ask_all(addresses, *rest)
+
+    with run.found("a") as a, contextlib.ExitStack() as stack:
+        for name in ("b", "c", "timer"):
+            stack.enter_context(swarmfill.join({}, id, run.config(name, a)))
+        seen = run.ask(a, wire.AskStatus(), wire.Status)
+        members = [replace(x, voter=False, lagging=False) for x in seen.group.members]
+        monkeypatch.setattr(gathering, "ask_all", noted)
+
+        def gather():
+            asked.clear()
+            known = replace(seen, group=replace(seen.group, members=tuple(members)))
+            return {*asyncio.run(gathering.gather(known, operator))[0]}
+
+        assert gather() == {"a", "b", "c", "timer"} and len(asked) == 2
+        members[0] = replace(members[0], address=free_address())
+        assert gather() == {"b", "c", "timer"}

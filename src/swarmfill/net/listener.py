@@ -32,7 +32,7 @@ MAX_STRANGERS = 512
 """Connections that have yet to authenticate. Beyond this the oldest is dropped."""
 _STRANGERS_SHARE = 4
 """Under a low limit on descriptors, they get one in this many."""
-_TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 128
+_TURN_HANDSHAKES, _TURN_CONNECTIONS = 8, 128
 """The most in one turn of the loop, which a step's messages wait for. A handshake takes a
 millisecond or several, and handing a stream to its thread takes a tenth of one."""
 _REFUSAL_S = 2.0

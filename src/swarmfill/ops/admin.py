@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -99,7 +99,7 @@ class Admin:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._revoker.run(self._config.neighbors))
+            tasks.create_task(self._revoker.run(self._config.neighbors, self._group.has_entered))
             tasks.create_task(watch_expiry(self._credentials))
             neighbors = self._config.neighbors
             tasks.create_task(twins.watch(self._credentials, self._as_newcomer, neighbors))
@@ -181,6 +181,14 @@ class Admin:
             self._deposits[asker] = now + _DEPOSIT_LASTS_S, request.deposit
         return wire.Reports(self._report(group))
 
+    async def _with_relayed(self, own: wire.Reports, names: Sequence[str]) -> wire.Reports:
+        members = view.members if (view := self._group.view) else {}
+        places = (members[name].address for name in names if name in members)
+        question = wire.AskReports(), wire.Reports, wire.RELAY_S
+        answers, _ = await wire.ask_all(places, self._credentials, *question)
+        others = (report for each in answers.values() for report in (*each.deposited, each.own))
+        return wire.Reports(own.own, (*own.deposited, *others))
+
     def _learners(self) -> list[tuple[str, str]]:
         return [(each.name, each.address) for each in self._look().learners]
 
@@ -231,7 +239,7 @@ class Admin:
             folder = notes.folder_of(self._config, self._credentials.name)
             if folder and request.saved_run and request.saved_run == self._group.status().run:
                 await asyncio.to_thread(notes.note_saved, folder)
-            return self._reports(request, asker)
+            return await self._with_relayed(self._reports(request, asker), request.relayed)
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)

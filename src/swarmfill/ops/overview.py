@@ -2,19 +2,34 @@
 
 from __future__ import annotations
 
+import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from swarmfill.errors import CredentialsError
+from swarmfill.errors import CredentialsError, SwarmfillError
+from swarmfill.group.node.status import MemberStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Role
 from swarmfill.ops.report import Join, Learning, Report, lab_of
-from swarmfill.ops.wire import AskReports, AskStatus, Reports, Status, ask_all, ask_first
+from swarmfill.ops.wire import (
+    MAX_RELAYED,
+    AskReports,
+    AskStatus,
+    Reports,
+    Status,
+    ask_all,
+    ask_first,
+)
 
 _PATIENCE_S, _FURTHER_S, _REPORT_S = 3.0, 1.0, 2.0
 _RECENT_JOINS = 8
+_DIRECTLY = 64
+"""So many workers are asked at once, each on a connection of its own."""
+
+_Answers = tuple[list[Report], dict[str, SwarmfillError]]
 
 
 class Sum(msgspec.Struct, frozen=True):
@@ -92,15 +107,48 @@ async def gather(
     group = seen.group
     places = {each.name: each.address for each in group.learners if each.unready_s is None}
     places |= {each.name: each.address for each in group.members if not each.undialable}
-    answers, errors = await ask_all(places.values(), credentials, AskReports(), Reports, _REPORT_S)
-    found = [report for each in answers.values() for report in each.deposited]
-    found += [each.own for each in answers.values()]
+    teams = _teams(group.members) if len(places) > _DIRECTLY else []
+    alone = places.keys() - {member.name for team in teams for member in team}
+    asking = [_ask([places[name] for name in alone], credentials, AskReports(), _REPORT_S)]
+    asking += (_ask_team(team, credentials) for team in teams)
+    found: list[Report] = []
+    errors: dict[str, SwarmfillError] = {}
+    for reports, failures in await asyncio.gather(*asking):
+        found, errors = found + reports, errors | failures
     refused = {
         name: str(errors[address])
         for name, address in sorted(places.items())
         if isinstance(errors.get(address), CredentialsError)
     }
     return {each.name: each for each in found if each.run == group.run}, refused
+
+
+def _teams(members: Sequence[MemberStatus]) -> list[list[MemberStatus]]:
+    """Sound members of one region each. A large group has too many for one process's handshakes."""
+    size = min(math.isqrt(len(members)), MAX_RELAYED)
+    regions = defaultdict[str, list[MemberStatus]](list)
+    for member in members:
+        if not (member.undialable or member.lagging or member.voter):
+            regions[member.region].append(member)
+    return [each[at : at + size] for each in regions.values() for at in range(0, len(each), size)]
+
+
+async def _ask_team(team: Sequence[MemberStatus], credentials: Credentials) -> _Answers:
+    """The first asks the others. Whoever it brings no word of is asked directly."""
+    question = AskReports(relayed=tuple(each.name for each in team[1:]))
+    found, _ = await _ask([team[0].address], credentials, question, _REPORT_S)
+    heard = {each.name for each in found}
+    missing = [each.address for each in team if each.name not in heard]
+    more, errors = await _ask(missing, credentials, AskReports(), _FURTHER_S)
+    return found + more, errors
+
+
+async def _ask(
+    addresses: Sequence[str], credentials: Credentials, question: AskReports, patience_s: float
+) -> _Answers:
+    answers, errors = await ask_all(addresses, credentials, question, Reports, patience_s)
+    deposited = [report for each in answers.values() for report in each.deposited]
+    return deposited + [each.own for each in answers.values()], errors
 
 
 def overview(

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
@@ -118,10 +119,17 @@ class Revoker:
         self._list = credentials.revocations
         self._spreading = 0
 
-    async def run(self, neighbors: Sequence[str]) -> None:
-        """Until cancelled, or until this worker is itself revoked."""
+    async def run(self, neighbors: Sequence[str], entered: asyncio.Event | None = None) -> None:
+        """Until cancelled, or until this worker is itself revoked.
+
+        It asks nobody for a while unless it has `entered` a run, or a crowd that waits for its
+        founder would swamp it. A pull's links bring the list anyway.
+        """
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_own_name())
+            with contextlib.suppress(TimeoutError):
+                if entered:
+                    await asyncio.wait_for(entered.wait(), 2 * COMPARE_EVERY_S)
             while True:
                 others = list(self._members())
                 for address in (*_some(others), *_some([a for a in neighbors if a not in others])):

@@ -7,6 +7,7 @@ nobody's place, so it has to look. A predecessor that has been told to stop is n
 from __future__ import annotations
 
 import asyncio
+import itertools
 from collections.abc import Callable, Sequence
 
 from swarmfill.errors import CredentialsError
@@ -15,6 +16,8 @@ from swarmfill.ops.wire import AskStatus, Status, ask_all
 
 _LOOK_EVERY_S = 5.0
 _MOST_ASKED = 8
+_TURNS_WITHOUT_VIEW = 5
+"""One that has no view looks so rarely, since it may be one of a crowd that waits for a founder."""
 _LOOKS = 3
 """A predecessor may be told to stop only just after its successor has started."""
 
@@ -23,13 +26,16 @@ async def watch(
     credentials: Credentials, status: Callable[[], Status | None], neighbors: Sequence[str]
 ) -> None:
     looks = 0
-    while looks < _LOOKS:
+    for turn in itertools.count(1):
         await asyncio.sleep(_LOOK_EVERY_S)
         try:
-            address = await _elder_twin(credentials, own, neighbors) if (own := status()) else None
+            own = status()
+            is_due = own and (own.group.run or looks or not turn % _TURNS_WITHOUT_VIEW)
+            address = await _elder_twin(credentials, own, neighbors) if own and is_due else None
         except (OSError, MemoryError):  # A passing shortage must not end the worker.
             address = None
-        looks = looks + 1 if address else 0
+        if (looks := looks + 1 if address else 0) == _LOOKS:
+            break
     raise CredentialsError(
         f"The certificate of {credentials.name} is already in use at {address}. Two workers "
         "cannot share a certificate: issue one for each."

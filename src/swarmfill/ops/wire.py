@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Iterable, Mapping
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -23,6 +23,7 @@ from swarmfill.transfer.serve.donor import DonorStatistics
 
 PATIENCE_S = 10.0
 _AT_ONCE = 64
+MAX_RELAYED, RELAY_S = 64, 0.8
 
 Place = tuple[str, str]
 """A worker's name and its own address. One that was moved may live on at its old address."""
@@ -46,6 +47,8 @@ class AskReports(Message, frozen=True):
     """The asker's own, since it cannot be dialled."""
     saved_run: str = ""
     """The asker has just written a checkpoint of this run."""
+    relayed: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_RELAYED)] = ()
+    """Other members, whom the worker is to ask in turn. Their reports count as `deposited`."""
 
 
 class Reports(Message, frozen=True):

@@ -34,7 +34,7 @@ Dials = dict[str, "asyncio.Task[Link]"]
 
 
 class Outrun(ConnectionAbortedError):
-    """Nearer neighbors have answered, so this one is spared its handshake."""
+    """This neighbor is spared its handshake, since nearer ones have answered or it is swamped."""
 
 
 def approach(
@@ -118,4 +118,6 @@ async def dial(
     except TimeoutError:
         if not (hasty and answered):
             raise
+        if wins:  # The pull may well be passed on to another member.
+            raise Outrun from None
     return await dial(address, credentials, wins, hasty=False)

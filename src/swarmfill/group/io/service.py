@@ -123,6 +123,8 @@ class GroupService:
         """Has the trainer's state hashed, at this step or a later one."""
         self.has_news = asyncio.Event()
         """Set with each notice."""
+        self.has_entered = asyncio.Event()
+        """Set with the first notice, which comes once it has founded a run or follows one."""
         self._sounded: list[str] = []
         self._short_until = 0.0
         self._poll_due = False
@@ -412,6 +414,7 @@ class GroupService:
                 if isinstance(output, Stepped):
                     self._step_bytes = len(output.payload)
                 self.has_news.set()
+                self.has_entered.set()
                 self._on_notice(output)
         if (exchange := self._node.exchange) or self._exchanger:
             self._stripes().pursue(exchange, self._node.early_exchange)
