@@ -94,7 +94,9 @@ static PyObject *inlet_ring_at(Inlet *self, PyObject *args) {
     unsigned long long mark;
     if (!require_own(self->end.threads.generation) || !PyArg_ParseTuple(args, "iK", &bell, &mark)) return NULL;
     pthread_mutex_lock(&self->end.threads.lock);
-    self->bell = bell, self->mark = mark, self->began_at = 0;
+    self->bell = bell;
+    self->began_at = 0;
+    self->mark = mark;
     pthread_mutex_unlock(&self->end.threads.lock);
     ring_if_due(self);
     Py_RETURN_NONE;
