@@ -5,6 +5,7 @@ from typing import Any
 
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
+from swarmfill.data.sources import Source
 from swarmfill.errors import (
     AddressUnavailable,
     ConfigError,
@@ -41,6 +42,7 @@ __all__ = [
     "Preparation",
     "Progress",
     "Sampler",
+    "Source",
     "Standby",
     "State",
     "Statistics",

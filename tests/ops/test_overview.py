@@ -19,7 +19,9 @@ from msgspec.structs import replace
 from rich.console import Console
 
 import swarmfill
+from swarmfill import Sampler, Source
 from swarmfill.cli import status_page
+from swarmfill.data.watch import SourceWatch
 from swarmfill.group.link_times import DOWN, UP, LinkTimes
 from swarmfill.group.log.records import Member, Record
 from swarmfill.group.members.change_log import Departures
@@ -31,6 +33,7 @@ from swarmfill.ops.overview import overview
 from swarmfill.ops.report import RELEASE, Join, Report
 from swarmfill.worker.training.meter import TrainingMeter
 from tests.cli.site import eventually
+from tests.data.labs import Labs
 from tests.ops.runs import run as run
 from tests.ops.statuses import report_of, status_of
 from tests.ports import free_address
@@ -107,6 +110,32 @@ def test_a_spike_is_traced_to_its_worker_and_lab_for_a_minute():
     samples = {x.name: x for family in families(status) for x in family.samples}
     assert samples["swarmfill_peak_loss"][1:3] == ({"lab": "x"}, 9)
     assert samples["swarmfill_late_data_ratio"].value == 0.25
+
+
+def test_status_shows_each_source_against_its_weight_and_names_a_missing_lab(caplog):
+    sources = {"web": Source(4000, weight=3), "own": Source(9000, weight=1, labs=["oslo"])}
+    group, watch = Labs(Sampler(sources, 2), {"lima/a": 1}), SourceWatch()
+
+    def shown(steps):
+        group.run(steps)
+        report = report_of("lima/a")
+        meters = msgspec.structs.replace(
+            report.meters, sources=watch.read(group.step, group.sampler, 0)
+        )
+        status = status_of(msgspec.structs.replace(report, meters=meters))
+        return page(overview(status, {})), {
+            x.labels.get("source"): x.value
+            for family in families(status)
+            for x in family.samples
+            if x.name == "swarmfill_source_share"
+        }
+
+    text, metrics = shown(20)
+    assert re.search(r"no reader for +own \(in oslo\) *$", text, re.M) and not caplog.text
+    assert re.search(r"^own +25.0% +0.0% +52(.5)? +0 +0.00 +oslo +0", text, re.M)
+    assert re.search(r"^web +75.0% +100.0% +0 +210 +0.05 +all +all", text, re.M)
+    assert metrics == {"web": 1, "own": 0}
+    assert "Only that is left" in shown(2000)[0] and "No worker of oslo" in caplog.text
 
 
 def test_other_labs_words_stay_text():

@@ -85,7 +85,8 @@ class Player:
         if not (sampler := self.outer.sampler):
             return [(self, self._tries)]
         indices = sampler.batch(0, 1) if sampler.lease else ()
-        return [(indices.epoch, index) for index in indices]
+        names = (name for name, _ in indices.located) if indices else ()
+        return [(indices.epochs[name], index) for name, index in zip(names, indices, strict=True)]
 
     def _cannot_read(self, batch):
         if unreadable := self.group.unreadable(batch):
@@ -245,14 +246,14 @@ class Group:
 
     def copy_of_state(self):
         state, sampler = self.state, self.state.sampler
-        own = sampler and Sampler(**sampler.state["made_with"])
+        own = sampler and Sampler.of(sampler.state)
         (found := Tallied(len(state.weights), copy.copy(state.schedule), own)).load(state.saved())
         return found
 
     def checkpoint(self):
         return self.state.saved(), copy.copy(self.state.schedule), self.step
 
-    def restore(self, checkpoint, schedule, sampler, sizes=None):
+    def restore(self, checkpoint, schedule, sampler, sizes=None, skip=0):
         """Founds a new run, whose settings may differ."""
         (outer, dealt, weights), before, self.step = checkpoint
         schedule, self.sizes = copy.copy(schedule), sizes or self.sizes
@@ -260,7 +261,7 @@ class Group:
         memory = Memory.of(before.parts, outer["sizes"]).with_new_parts([*new.sources(old)])
         self.state = Tallied(len(weights), schedule, sampler)
         self.state.load(
-            (outer | {"sizes": memory.plain()}, dealt and sampler.resumed(dealt), weights)
+            (outer | {"sizes": memory.plain()}, dealt and sampler.resumed(dealt, skip), weights)
         )
         books.reschedule(self.state, before, schedule)
         self.found()

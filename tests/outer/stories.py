@@ -4,6 +4,7 @@ python -m tests.outer.stories 0 20000
 """
 
 import collections
+import functools
 import logging
 import math
 import os
@@ -90,9 +91,12 @@ class Story(Group):
     def _join(self):
         """It may have the name of a worker that has gone."""
         taken = {*self.ranks, *(each.name for each in self.fates)}
-        name = next(name for name in string.ascii_letters if name not in taken)
+        name = next(name for name in self._names() if name not in taken)
         self.fates[player := Player(self, name)] = Fate(self.dice.choice([0.15, 0.6, 1, 1]))
         return player
+
+    def _names(self):
+        return string.ascii_letters
 
     def _tick(self):
         dice, finishing = self.dice, any(each.books.finished for each in self.fates)
@@ -329,20 +333,24 @@ MISHAPS = [
 ]
 
 
-def outcome_of(seed):
+def outcome_of(kind, seed):
     logging.disable()
     try:
-        return Story(seed).play()
+        return kind(seed).play()
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         print(f"Seed {seed}: {error!r} in {place.name}", flush=True)
         return collections.Counter({"FAILED": 1})
 
 
-if __name__ == "__main__":
+def main(kind):
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         seeds, total = range(*map(int, sys.argv[1:])), collections.Counter()
-        for seen in pool.map(outcome_of, seeds, chunksize=10):
+        for seen in pool.map(functools.partial(outcome_of, kind), seeds, chunksize=10):
             total.update(seen)
     print(f"{len(seeds)} seeds:", dict(sorted(total.items())))
     sys.exit(bool(total["FAILED"]))
+
+
+if __name__ == "__main__":
+    main(Story)

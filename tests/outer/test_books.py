@@ -14,6 +14,7 @@ from swarmfill.outer.books import Books
 from swarmfill.outer.header import Header
 from swarmfill.outer.outbox import Outbox
 from tests.outer.lockstep import Lockstep
+from tests.outer.mixed_stories import MixedStory
 from tests.outer.stories import WILD, Story
 from tests.outer.tallies import NANS
 
@@ -26,6 +27,11 @@ def quiet(caplog):
 @pytest.mark.parametrize("seed", range(100))
 def test_each_sample_reaches_each_weight_once(seed):
     Story(seed).play()
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_each_sample_of_a_changing_mixture_reaches_each_weight_once_and_stays_in_its_lab(seed):
+    MixedStory(seed).play()
 
 
 FAULTS = {

@@ -35,6 +35,7 @@ def restore(
     path: Path | str,
     prefer: restoring.Preferences | None = None,
     root: object = None,
+    skip_samples: int = 0,
 ) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
@@ -48,7 +49,9 @@ def restore(
 
     def load(found: _Found) -> int:
         contents, sides = found.contents, prefer or restoring.Preferences()
-        saved = restoring.Saved(contents.description, found.tensors, contents.step, sides)
+        saved = restoring.Saved(
+            contents.description, found.tensors, contents.step, sides, skip_samples
+        )
         restoring.restore(state, saved)
         if found.has_changed():
             condition.note_mixed(state)

@@ -17,14 +17,16 @@ from swarmfill.ops.overview import Overview, Sum
 from swarmfill.ops.report import Meters, Report
 from swarmfill.ops.trust import expiry_warning
 
-_DEPARTURES, _DONORS = 8, 4
+_DEPARTURES, _DONORS, _SOURCES = 8, 4, 16
 _GBPS = 125e6
 _IDLE_S = 3.0
 
 
 def render(seen: Overview) -> RenderableType:
     """The longest table comes last, since a watch shows only what fits the screen."""
-    tables = filter(None, [_labs(seen), _departures(seen), _joins(seen), _workers(seen)])
+    tables = filter(
+        None, [_labs(seen), _sources(seen), _departures(seen), _joins(seen), _workers(seen)]
+    )
     return Group(_facts(seen), *(Group("", each) for each in tables))
 
 
@@ -82,6 +84,12 @@ def _training(seen: Overview) -> Iterator[tuple[str, str, str]]:
         yield "used", ", ".join(f"{_short(count)} {unit}" for count, unit in counts if count), ""
         late = f"The schedule will end when {latest.late_share:.0%} of the data is left."
         yield "warning", late if latest.late_share else "", "yellow"
+    unread = [each for each in seen.sources if each.workers == 0 and each.is_open]
+    waits = len(unread) == sum(each.is_open for each in seen.sources)
+    text = ", ".join(f"{each.name} (in {' and '.join(each.labs)})" for each in unread)
+    if unread and waits:
+        text += ". Only that is left: start a worker there, or drop it at a handover."
+    yield "no reader for", text, "bold red" if waits else "yellow"
 
 
 def _weakness(group: GroupStatus) -> str:
@@ -95,6 +103,22 @@ def _weakness(group: GroupStatus) -> str:
 def _labs(seen: Overview) -> Table | None:
     rows = [[lab or "-", str(each.workers), *_work(each)] for lab, each in seen.labs.items()]
     return _table(["lab", "workers", *_work_headings(seen)], rows if any(seen.labs) else [])
+
+
+def _sources(seen: Overview) -> Table | None:
+    """Those that are furthest from their weights come first."""
+    ranked = sorted(seen.sources, key=lambda each: (-abs(each.share - each.weight), -each.weight))
+    rows = [
+        [
+            *(each.name, f"{each.weight:.1%}", f"{each.share:.1%}", _short(max(each.behind, 0))),
+            *(_short(each.samples), f"{each.epochs:.2f}", ", ".join(each.labs) or "all"),
+            "all" if each.workers is None else str(each.workers),
+        ]
+        for each in ranked[:_SOURCES]
+    ]
+    rows += [[f"{len(ranked) - _SOURCES} more"]] * (len(ranked) > _SOURCES)
+    headings = ["source", "weight", "lately", "behind", "samples", "epochs", "labs", "workers"]
+    return _table(headings, rows)
 
 
 def _departures(seen: Overview) -> Table | None:

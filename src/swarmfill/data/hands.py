@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections import deque
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.data import quarantine, spans
@@ -12,6 +12,8 @@ from swarmfill.data.spans import Span
 
 _CANDIDATES = 4
 """So many workers are looked at to find one on which a batch has not failed."""
+_MOST_TURNS = 4
+"""Each turn of a stream in a lease is one more span in the state."""
 
 
 class Checkers(NamedTuple):
@@ -27,22 +29,55 @@ class Checkers(NamedTuple):
     """Those that get no batch, since the last ones are kept for better workers."""
 
 
+Screen = Callable[[Collection[str], bool], Checkers]
+"""Given a stream's readers, and whether it has fresh batches left."""
+
+
+def trusting(readers: Collection[str], _fresh: bool) -> Checkers:
+    return Checkers(readers, readers)
+
+
 class Hands:
     """Each method gives back the batches that nobody could take."""
 
-    def __init__(self, wants: dict[str, int], held: Collection[str]) -> None:
-        self._held = held
+    def __init__(self, wants: dict[str, int]) -> None:
         self.wants = wants
         """How many more batches each worker takes."""
-        self.dealt: dict[str, list[Span]] = {name: [] for name in wants}
+        self._again: dict[str, list[Span]] = {name: [] for name in wants}
+        self._plain: dict[str, list[list[Span]]] = {name: [] for name in wants}
+        """What each has got from each stream."""
 
-    def deal_suspects(self, suspects: Sequence[Span], witnesses: Collection[str]) -> list[Span]:
+    def room(self, names: Collection[str]) -> dict[str, int]:
+        return {name: count for name, count in self.wants.items() if name in names}
+
+    def of(self, name: str) -> list[Span]:
+        """Its batches in order. The streams take turns, so that the steps stay mixed."""
+        # A round waits for a slow batch only while it is in hand.
+        hand = sorted(self._again[name], key=lambda s: (not quarantine.patience_s(s), s.start))
+        if len(shares := self._plain[name]) < 2:
+            return [*hand, *itertools.chain(*shares)]
+        totals = list(map(spans.total, shares))
+        turns = min(_MOST_TURNS, sorted(totals)[-2])
+        counts = ([(total + at) // turns for at in range(turns)] for total in totals)
+        for turn in zip(*map(spans.divided, shares, counts), strict=True):
+            hand += itertools.chain(*turn)
+        return hand
+
+    def deal_suspects(
+        self, suspects: Sequence[Span], witnesses: Collection[str], takers: Collection[str]
+    ) -> list[Span]:
         """Spreads batches that have lost a worker over all witnesses, so that the culprit shows."""
         each = -(-spans.total(suspects) // max(len(witnesses), 1))
-        room = {name: min(n, each) for name, n in self.wants.items() if name in witnesses}
+        room = {name: min(n, each) for name, n in self.room(takers).items() if name in witnesses}
         return self._deal_in_turn(suspects, room, each)
 
-    def deal_held(self, held: Sequence[Span], checkers: Collection[str]) -> list[Span]:
+    def deal_held(
+        self,
+        held: Sequence[Span],
+        checkers: Collection[str],
+        doubted: Collection[str],
+        takers: Collection[str],
+    ) -> list[Span]:
         """A batch that was held waits for a checker, and for another worker if there is one."""
         by_worker: dict[str, list[Span]] = {}
         for span in held:
@@ -50,27 +85,24 @@ class Hands:
             by_worker.setdefault(span.record.held[0], []).append(span)
         left = []
         for worker, own in by_worker.items():
-            allowed = set(checkers) - {worker} or set(checkers).difference(self._held)
-            room = {name: count for name, count in self.wants.items() if name in allowed}
+            allowed = set(checkers) - {worker} or set(checkers).difference(doubted)
+            room = self.room(allowed.intersection(takers))
             left += self._deal_in_turn(own, room, -(-spans.total(own) // max(len(room), 1)))
         return left
 
-    def deal_failed(self, failed: Sequence[Span]) -> list[Span]:
+    def deal_failed(self, failed: Sequence[Span], takers: Collection[str]) -> list[Span]:
         """Batches that have failed go apart, and to other workers."""
-        room = {name: count for name, count in self.wants.items() if name not in self._held}
-        return self._deal_in_turn(failed, room, 1)
+        return self._deal_in_turn(failed, self.room(takers), 1)
 
-    def deal_evenly(self, plain: Sequence[Span]) -> None:
-        """There must be no more of them than the workers want."""
-        for hand in self.dealt.values():  # A round waits for a slow batch only while it is in hand.
-            if len(hand) > 1:
-                hand.sort(key=lambda span: (not quarantine.patience_s(span), span.start))
-        names, left, counts = sorted(self.wants, key=self.wants.__getitem__), spans.total(plain), []
+    def deal_evenly(self, plain: Sequence[Span], room: Mapping[str, int]) -> None:
+        """There must be no more of them than the workers have room for."""
+        names, left, counts = sorted(room, key=room.__getitem__), spans.total(plain), []
         for place, name in enumerate(names):
-            counts.append(count := min(self.wants[name], -(-left // (len(names) - place))))
+            counts.append(count := min(room[name], -(-left // (len(names) - place))))
+            self.wants[name] -= count
             left -= count
         for name, share in zip(names, spans.divided(plain, counts), strict=True):
-            self.dealt[name] += share
+            self._plain[name] += [share] if share else []
 
     def _deal_in_turn(self, some: Iterable[Span], room: dict[str, int], most: int) -> list[Span]:
         """Each worker that has `room` gets up to `most` batches in its turn."""
@@ -84,7 +116,7 @@ class Hands:
                     else turns[0]
                 )
                 turns.remove(name)
-                self.dealt[name].append(piece := span.cut(at, at + min(most, room[name])))
+                self._again[name].append(piece := span.cut(at, at + min(most, room[name])))
                 at += piece.count
                 room[name] -= piece.count
                 self.wants[name] -= piece.count

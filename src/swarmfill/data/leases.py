@@ -18,7 +18,7 @@ _SERIAL = operator.attrgetter("serial")
 
 
 @dataclass(frozen=True)
-class Source:
+class Origin:
     """The sampler's state that a lease was read from. Its trainer's weights go with that one."""
 
     state: Mapping[str, Any] | None = field(default=None, compare=False)
@@ -33,7 +33,7 @@ class Lease(NamedTuple):
     """How many of its batches have been reported."""
     spans: tuple[Span, ...] = ()
     """The rest, in order."""
-    source: Source = Source()
+    source: Origin = Origin()
     used: int = 0
     """Under streaming, how many samples the group had reported at that moment."""
 

@@ -9,14 +9,16 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from swarmfill.data import batch_notes, quarantine, spans
+from swarmfill.data import batch_notes, spans
 from swarmfill.data.batch_notes import Note
-from swarmfill.data.hands import Checkers, Hands
-from swarmfill.data.leases import Account, Lease, Source
+from swarmfill.data.dealing import Deal
+from swarmfill.data.hands import Screen, trusting
+from swarmfill.data.leases import Account, Lease, Origin
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.settling import Settlement
 from swarmfill.data.spans import Span
+from swarmfill.data.supply import dealt_in
 from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.updates.results import Update
 
@@ -62,7 +64,7 @@ class Lender:
         if not (text := self._sampler.state["leases"].get(name)):
             return Lease()
         account, state = Account.from_text(text), dict(self._sampler.state)
-        return Lease(account.number, account.first, tuple(account.ahead()), Source(state))
+        return Lease(account.number, account.first, tuple(account.ahead()), Origin(state))
 
     def used(self) -> int:
         """How many samples have been trained on or given up, in all epochs."""
@@ -72,7 +74,7 @@ class Lender:
         accounts = written[1].values() if written and is_known else map(Account.from_text, texts)
         waiting = (*state["returned"], *state["quarantine"], *state["aside"])
         ahead = sum(map(spans.samples_in, waiting)) + sum(map(Account.samples_ahead, accounts))
-        return max(int(state["next"]) - ahead, 0)
+        return max(dealt_in(state) - ahead, 0)
 
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
@@ -99,7 +101,7 @@ class Lender:
         state["leases"], self._written = dict(texts), (texts, accounts)
         lent = [span for account in accounts.values() for span in account.spans]
         plain = [span.start for span in lent if not span.noted]
-        pool.commit([span for span in lent if span.noted], min(plain, default=None))
+        pool.commit([span for span in lent if span.noted], plain)
 
     def settle(
         self,
@@ -126,7 +128,7 @@ class Lender:
         silent = {*hung, *update.absent, *update.departed}
         with self.changing() as (pool, accounts):
             settlement, banned = self._sampler.settlement(pool, update), pool.banned
-            settlement.held = len(doubted)
+            settlement.held = doubted
             absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
             for name, account in list(accounts.items()):
                 report, believed = reports.get(name), name not in doubted
@@ -146,8 +148,8 @@ class Lender:
                     unsent = account.between(0, account.first)
                 if name in ruined:
                     settlement.tried(name, unsent, {}, Note(faulty=False), believed=believed)
-                elif size := held.get(name):
-                    pool.put(span.noting(held=(name, size)) for span in unsent)
+                elif name in held:
+                    settlement.held_back(name, unsent, held[name])
                 else:
                     pool.put(unsent)
                 if report and report.stuck_on >= 0:
@@ -183,7 +185,7 @@ class Lender:
         names: Collection[str],
         least: int,
         most: int,
-        checkers: Checkers | None = None,
+        screen: Screen = trusting,
     ) -> None:
         """Each of them that holds fewer than `least` batches gets `most`, or a fair share.
 
@@ -192,7 +194,6 @@ class Lender:
         """
         with self.changing() as (pool, accounts):
             departed, wants, joiners = set(update.departed), {}, []
-            checkers = checkers or Checkers(names, names)
             is_streaming = any(account.carried for account in accounts.values())
             for name in names:
                 if name not in departed:
@@ -200,43 +201,14 @@ class Lender:
                         account = accounts[name] = Account(update.step)
                         joiners += [name] if is_streaming else []
                     count = account.end - account.first
-                    if count < least and name not in checkers.barred:
+                    if count < least:
                         wants[name] = most - count
             pool.set_size(update.size - len(departed))
-            if not wants:
-                return
-            ready = pool.take_ready(_with_records(accounts), self._sampler.state["inner_steps"])
-            for name in filter(wants.__contains__, joiners):
-                accounts[name].add(first := pool.take(1, fresh_only=True))
-                wants[name] -= len(first)
-            hands = Hands(wants, checkers.held)
-            if ready:
-                _deal_again(pool, hands, ready, _witnesses(pool, update), checkers)
-            hands.deal_evenly(pool.take(sum(wants.values())))
-            for name, hand in hands.dealt.items():
-                accounts[name].add(hand)
-
-
-def _deal_again(
-    pool: BatchPool,
-    hands: Hands,
-    ready: Sequence[Span],
-    witnesses: Collection[str],
-    checkers: Checkers,
-) -> None:
-    """Deals the quarantine's batches that are `ready`, and puts back those that nobody takes."""
-    suspects, held, pressing, others = (list[Span]() for _ in range(4))
-    for span in ready:
-        if span.record.lost:
-            suspects.append(span)
-        elif quarantine.held_size(span):
-            (pressing if pool.is_pressing(span) else held).append(span)
-        else:
-            others.append(span)
-    pool.put(hands.deal_held(pressing, checkers.last))
-    pool.put(hands.deal_held(held, checkers.usual))
-    pool.put(hands.deal_suspects(suspects, witnesses))
-    pool.put(hands.deal_failed(others))
+            if wants:
+                deal = Deal(pool, update, list(accounts), wants, screen)
+                pace = self._sampler.state["inner_steps"]
+                for name, hand in deal.hands(_with_records(accounts), pace, joiners, most).items():
+                    accounts[name].add(hand)
 
 
 def _with_records(accounts: Mapping[str, Account]) -> list[Span]:
@@ -319,13 +291,6 @@ def _end_dangerous_leases(
             pool.put([*accounts.pop(name).uncarried(), *ahead])
 
 
-def _witnesses(pool: BatchPool, update: Update) -> set[str]:
-    """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
-    health, heard = pool.health, {*update.contributors, *update.nonfinite}
-    present = heard - {*update.departed, *health.absent}
-    return present & health.proven or present.difference(health.unfit) or heard
-
-
 class Borrower:
     """While it holds a lease, `Sampler.batch` gives that lease's batches. It needs no sampler."""
 
@@ -357,7 +322,7 @@ class Borrower:
         self._lease = lease
         self._notes = {at: note for at, note in self._notes.items() if at >= lease.first}
         if self._sampler:
-            self._sampler.lease = lease._replace(source=Source())  # It is sent to other ranks.
+            self._sampler.lease = lease._replace(source=Origin())  # It is sent to other ranks.
             self._sampler.in_hand = self.reached
 
     def put_back(self, faulty: bool, samples: Sequence[int] = ()) -> None:
@@ -388,8 +353,7 @@ class Borrower:
         """The sampler's state if this trainer's weights, as they are, became the group's."""
         if not (state := self._lease.source.state):
             return None
-        (sampler := Sampler(state["length"])).load_state_dict(state)
-        Lender(sampler).adopt(name, *self.progress)
+        Lender(sampler := Sampler.of(state)).adopt(name, *self.progress)
         return sampler.state
 
     def report(self, room_bytes: int = _FULL_BYTES + batch_notes.LONGEST_BYTES) -> Report:

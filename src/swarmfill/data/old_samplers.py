@@ -1,4 +1,4 @@
-"""Reads the older form of the sampler's state, which has a dict for each batch."""
+"""Reads the older forms of the sampler's state. None has sources, and some have a dict a batch."""
 
 from __future__ import annotations
 
@@ -7,12 +7,16 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from swarmfill.data import quarantine
-from swarmfill.data.shuffle import SampleOrder
+from swarmfill.data.catalog import Catalog, Kept
+from swarmfill.data.order import SampleOrder
+from swarmfill.data.phases import Phase
+from swarmfill.data.shuffle import Edition
+from swarmfill.data.sources import PLAIN
 from swarmfill.data.spans import Record, Span
 from swarmfill.errors import ConfigError
 
 _SETTINGS = ("length", "batch_size", "epochs", "shuffle", "seed", "inner_steps")
-_KEPT = (*_SETTINGS, "orders", "steps", "next", "fatal", "skipped")
+_KEPT = (*_SETTINGS, "steps", "next", "fatal", "skipped")
 
 Read = tuple[dict[str, Any], dict[str, Any], list[Span]]
 """The settings that the run began with, the values that are kept, and the unused batches."""
@@ -22,7 +26,7 @@ def read(saved: Mapping[str, Any], seed: int) -> Read:
     """The leases end, since no worker of an earlier release can be in this run."""
     if "made_with" not in saved:
         return _read_shares(saved, seed)
-    values = {"orders": [], **{name: saved[name] for name in _KEPT if name in saved}}
+    values = {name: saved[name] for name in _KEPT if name in saved} | one_source(saved)
     values["health"] = quarantine.Health(saved["record"]).saved()
     leased = (each for lease in saved.get("leases", {}).values() for each in lease["batches"])
     masks = saved.get("partial", [])
@@ -43,6 +47,22 @@ def read(saved: Mapping[str, Any], seed: int) -> Read:
         unused.append(Span(start, len(only), noted=record))
     values["skipped"] = max(values["skipped"] - len(spared), 0)
     return dict(saved["made_with"]), values, unused
+
+
+def one_source(saved: Mapping[str, Any]) -> dict[str, Any]:
+    """The catalog and the phase that give the same order.
+
+    Each of `orders` is a shuffle before a restore: the first epoch without it, and its settings.
+    """
+    length, editions, epoch = saved["length"], list[Edition](), 0
+    for end, shuffle, seed in *saved.get("orders", ()), (None, saved["shuffle"], saved["seed"]):
+        if end is None or end > epoch:
+            editions.append(Edition(epoch * length, epoch, length, seed if shuffle else None, 1))
+            epoch = end or 0
+    return {
+        "catalog": Catalog((Kept(PLAIN, tuple(editions)),)).to_text(),
+        "phases": [Phase(0, None, (0,), (0,), (1,), 1.0, 0).to_text()],
+    }
 
 
 def _unpacked(batches: Iterable[Any]) -> Iterator[Mapping[str, Any]]:
@@ -106,6 +126,6 @@ def _read_shares(saved: Mapping[str, Any], seed: int) -> Read:
         for batch in range(share * count, (share + 1) * count)
         if position(batch) < position(batch + 1)
     ]
-    values = {"steps": saved["steps"], "skipped": saved["skipped"]}
-    values["next"] = position(saved["next_share"] * count)
+    values: dict[str, Any] = {"steps": saved["steps"], "skipped": saved["skipped"]}
+    values |= one_source(known) | {"next": position(saved["next_share"] * count)}
     return {name: known[name] for name in _SETTINGS}, values, unused

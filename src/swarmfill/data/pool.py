@@ -3,14 +3,17 @@
 from __future__ import annotations
 
 import bisect
+import itertools
 import logging
-from collections.abc import Iterable, Mapping, Sequence
+import math
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from swarmfill.data import quarantine, spans
+from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.quarantine import Health
-from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span
+from swarmfill.data.supply import Supply
 
 log = logging.getLogger(__name__)
 
@@ -21,30 +24,27 @@ _MAX_ASIDE = 1024
 _FRESH_PER_SHORT = 32
 
 
-def end_of(state: Mapping[str, Any]) -> int | None:
-    """The samples of all epochs, if there is a last one."""
-    return None if state["epochs"] is None else round(state["epochs"] * state["length"])
-
-
 class BatchPool:
     """One step's view of a sampler's `state`, which changes only in `commit`.
 
     A step reads the whole quarantine, which holds only batches with a record and those that wait
-    for them. Of the other returned batches it reads only those that it deals.
+    for them. Of the other returned batches it reads only those that it deals. Where a rule speaks
+    of a batch's epoch, that is its lap: see `order`.
     """
 
-    def __init__(self, state: dict[str, Any], order: SampleOrder) -> None:
-        self._state, self.order = state, order
+    def __init__(self, state: dict[str, Any], dropped: int = 0) -> None:
+        self._state, self.supply = state, Supply(state, dropped)
+        self.order, self.catalog = self.supply.order, self.supply.catalog
         self.health = Health(state["health"])
         self.step: int = state["steps"]
         self.skipped: int = state["skipped"]
         self.banned = frozenset[int](state["fatal"])
         """The samples that are out for the rest of the run."""
         self.quarantine = [spans.from_text(text) for text in state["quarantine"]]
-        self._next: int = state["next"]
-        self._length: int = state["length"]
-        self._returned: list[str] = state["returned"][::-1]
-        self._aside: list[str] = list(state["aside"])
+        self.balance: str = state["balance"]
+        self._passed_over: int = state["passed_over"]
+        self._returned = [texts[::-1] for texts in self._by_stream(state["returned"])]
+        self._aside = self._by_stream(state["aside"])
         self._sorted = True
         self._alone = False
         self._dangerous: list[Span] = []
@@ -52,30 +52,43 @@ class BatchPool:
         self._dangerous_samples: dict[tuple[int, ...], frozenset[int]] = {}
         self._barred: list[Span] = []
 
-    def commit(self, lent: Iterable[Span] = (), first_lent: int | None = None) -> None:
+    def commit(self, lent: Iterable[Span] = (), plain: Iterable[int] = ()) -> None:
         """Writes the state in one call, since the trainer may ask for the epoch at any moment.
 
-        `lent` are the spans in leases that have a record, and `first_lent` is where the rest begin.
+        `lent` are the spans in leases that have a record, and `plain` are the starts of the rest.
         """
-        lent, returned, aside = list(lent), sorted(self._returned), self._aside
-        while aside and (len(aside) > _MAX_ASIDE or self.is_pressing(spans.from_text(aside[0]))):
-            self.quarantine.append(spans.from_text(aside.pop(0)).noting(aside=False))
+        lent, returned, supply = list(lent), list(map(sorted, self._returned)), self.supply
+        for aside in self._aside:
+            while aside and (
+                len(aside) > _MAX_ASIDE or self.is_pressing(spans.from_text(aside[0]))
+            ):
+                self.quarantine.append(spans.from_text(aside.pop(0)).noting(aside=False))
         starts = [span.start for span in (*self.quarantine, *lent) if not span.record.owed]
-        starts += (spans.from_text(text).start for text in returned[:1])
-        starts += () if first_lent is None else (first_lent,)
+        starts += (spans.from_text(texts[0]).start for texts in returned if texts)
+        starts += plain
+        first_open, *lab_open = self._firsts(starts)
+        supply.has_fresh(0)  # Plans the next phases, so that no reader of the state has to.
+        if supply.has_new_phases:
+            texts = itertools.chain(*returned, *self._aside)
+            others = (*map(spans.from_text, texts), *self.quarantine, *lent)
+            supply.keep_only([*starts, *(span.start for span in others)])
         waiting, retried = (
-            [span for span in each if span.record.owed and self._exists(span.start)]
+            [span for span in each if span.record.owed and self.order.exists(span.start)]
             for each in (self.quarantine, lent)
         )
         if waiting:
             self._note_dangerous(lent)
         self._state.update(
+            supply.saved(),
             steps=self.step,
-            next=self._next,
-            returned=returned,
-            aside=list(aside),
+            batch_size=supply.batch_size,
+            returned=list(itertools.chain(*returned)),
+            aside=list(itertools.chain(*self._aside)),
             quarantine=sorted(map(spans.to_text, self.quarantine)),
-            open=min(starts, default=None),
+            open=first_open,
+            lab_open=lab_open,
+            balance=self.balance,
+            passed_over=self._passed_over,
             owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
             retrying=bool(retried) or not all(map(self._is_kept_from_last_worker, waiting)),
             health=self.health.saved(),
@@ -84,24 +97,29 @@ class BatchPool:
         )
 
     def epoch_of(self, span: Span) -> int:
-        return span.start // self._length
+        """A number that rises from one to the next."""
+        return self.order.lap(span.start)[0]
+
+    def stream_of(self, span: Span) -> int:
+        return self.catalog.stream_of(span.start)
 
     def is_pressing(self, span: Span) -> bool:
         """Whether its epoch has no fresh batch left."""
-        return self.epoch_of(span) < self._next // self._length or not self.has_fresh
+        stream = self.stream_of(span)
+        has_left = self.order.lap(span.start)[1] <= self.supply.nexts[stream]
+        return has_left or not self.has_fresh(stream)
 
-    @property
-    def has_fresh(self) -> bool:
-        return self._exists(self._next)
+    def has_fresh(self, stream: int = 0) -> bool:
+        return self.supply.has_fresh(stream)
 
     def put(self, returned: Iterable[Span]) -> None:
         for span in returned:
             if span.record.aside:
-                bisect.insort(self._aside, spans.to_text(span))
+                bisect.insort(self._aside[self.stream_of(span)], spans.to_text(span))
             elif span.noted:
                 self.quarantine.append(span)
             else:
-                self._returned.append(spans.to_text(span))
+                self._returned[self.stream_of(span)].append(spans.to_text(span))
                 self._sorted = False
 
     def put_recut(self, recut: Iterable[Span]) -> None:
@@ -110,12 +128,14 @@ class BatchPool:
         Each worker's last round leaves those, and they cannot be joined. Together they would make
         a round of another batch size. Any that its epoch has no room for come at that epoch's end.
         """
-        size, turn = self._state["batch_size"], self._next - 1
+        supply = self.supply
+        size, turns = supply.batch_size, [each - 1 for each in supply.nexts]
         for span in recut:
             if span.carried and span.size < size and not (span.noted or self.is_pressing(span)):
-                last = self._epochs_end(span.start) - 1
-                turn = min(turn + _FRESH_PER_SHORT * size, last)
-                self._returned.append(spans.to_text(span, turn))
+                stream = self.stream_of(span)
+                last = supply.nexts[stream] + supply.left_in_lap(stream) - 1
+                turns[stream] = min(turns[stream] + _FRESH_PER_SHORT * size, last)
+                self._returned[stream].append(spans.to_text(span, turns[stream]))
                 self._sorted = False
             else:
                 self.put([span])
@@ -127,16 +147,54 @@ class BatchPool:
     def skip(self, samples: Sequence[int], why: str) -> None:
         if samples:
             self.skipped += len(samples)
-            log.warning("Skipped %d samples, %s: %s", len(samples), why, list(samples))
+            log.warning("Skipped %d samples, %s: %s", len(samples), why, self.order.named(samples))
+
+    def pass_over(self, count: int) -> None:
+        """Skips the batches that were dealt and reached no weight, and so many fresh samples.
+
+        So none of the next `count` samples that the run would have trained on is ever dealt.
+        """
+        unused, supply = self.take_all(), self.supply
+        passed, before = 0, supply.dealt
+        for span in unused:
+            keeps = span.record.owed or not self.order.exists(span.start)
+            if kept := span.count if keeps else max(span.carried, default=0):
+                self.put([span.cut(0, kept)])
+            if kept < span.count:
+                passed += self.order.count(span.cut(kept, span.count))
+        owed = [0.0] * len(supply.streams)
+        while (left := before + count - supply.dealt) > 0:
+            weights = [supply.weight(stream) for stream in supply.streams]
+            if not (total := math.fsum(weights)):
+                break
+            stream = max(supply.streams, key=lambda at: (weights[at] > 0, owed[at]))
+            # Steps of a hundredth keep several streams near their weights, however those change.
+            most = left if weights[stream] == total else min(left, count // 100 + 1)
+            span = supply.take(stream, -(-most // supply.batch_size))
+            owed = [
+                a + b / total * (span.stop - span.start) for a, b in zip(owed, weights, strict=True)
+            ]
+            owed[stream] -= span.stop - span.start
+        self.note_passed_over(passed + supply.dealt - before, "as the restore asked")
+
+    def note_passed_over(self, count: int, why: str) -> None:
+        if count:
+            self._passed_over += count
+            log.warning("Skipped %d samples, %s.", count, why)
 
     # Dealing.
 
     def take_ready(
-        self, lent: Sequence[Span] = (), pace: int = 1, wary: bool = False
+        self,
+        lent: Sequence[Span] = (),
+        pace: int = 1,
+        wary: bool = False,
+        unread: Collection[int] = (),
     ) -> list[Span]:
         """Takes out the quarantine's batches that may be tried now. `put` back those left over.
 
-        It comes before `take`. If `wary`, no batch that misses a worker is ready.
+        It comes before `take`. If `wary`, no batch that misses a worker is ready. Nor is one of
+        the `unread` streams, which no worker can take.
         """
         self._note_dangerous(lent)
         # Halves that were tried at once could end every worker that is left.
@@ -147,7 +205,8 @@ class BatchPool:
         for span in sorted(candidates, key=lambda span: span.start):
             record, pressing = span.record, self.is_pressing(span)
             waits = self.health.waits(record, self.step, self._alone, pressing, pace)
-            if waits or not self._exists(span.start) or (wary and record.missing):
+            waits |= self.stream_of(span) in unread
+            if waits or not self.order.exists(span.start) or (wary and record.missing):
                 self.quarantine.append(span)
             elif not record.without or self.order.samples(span):
                 unscreened.append(span)
@@ -161,16 +220,17 @@ class BatchPool:
                 half_is_out |= is_half and bool(free)
         return ready
 
-    def take(self, count: int, fresh_only: bool = False) -> list[Span]:
+    def take(self, count: int, fresh_only: bool = False, stream: int = 0) -> list[Span]:
         """Takes out up to so many batches that have no record: returned ones, then fresh ones."""
         if not self._sorted:
-            self._returned.sort(reverse=True)
+            for texts in self._returned:
+                texts.sort(reverse=True)
             self._sorted = True
         taken: list[Span] = []
         passed_over = 0  # It ends the search if every sample of an endless run is out.
-        while count and passed_over <= self._length:
-            span = None if fresh_only else self._take_returned(count)
-            if not (span := span or self._take_fresh(count)):
+        while count and passed_over <= self._state["length"]:
+            span = None if fresh_only else self._take_returned(stream, count)
+            if not (span := span or self._take_fresh(stream, count)):
                 break
             taken += (free := self._screened(span))
             count -= (dealt := spans.total(free))
@@ -179,50 +239,56 @@ class BatchPool:
 
     def take_all(self) -> list[Span]:
         """Takes out every batch that is not fresh."""
-        found = [*map(spans.from_text, self._returned + self._aside), *self.quarantine]
-        self._returned, self._aside, self.quarantine = [], [], []
+        texts = itertools.chain(*self._returned, *self._aside)
+        found, self.quarantine = [*map(spans.from_text, texts), *self.quarantine], []
+        self._returned, self._aside = self._by_stream([]), self._by_stream([])
         return found
 
-    def _take_returned(self, count: int) -> Span | None:
-        if not self._returned or spans.turn_of(self._returned[-1]) >= self._next:
+    def _take_returned(self, stream: int, count: int) -> Span | None:
+        if not (returned := self._returned[stream]):
             return None
-        if not self._exists((span := spans.from_text(self._returned[-1])).start):
+        if spans.turn_of(returned[-1]) >= self.supply.nexts[stream] and self.has_fresh(stream):
             return None
-        self._returned.pop()
+        if not self.order.exists((span := spans.from_text(returned[-1])).start):
+            return None
+        returned.pop()
         if span.count <= count:
             return span
-        self._returned.append(spans.to_text(span.cut(count, span.count)))
+        returned.append(spans.to_text(span.cut(count, span.count)))
         return span.cut(0, count)
 
-    def _take_fresh(self, count: int) -> Span | None:
-        barred = [span for span in self._barred if not span.record.owed]
+    def _take_fresh(self, stream: int, count: int) -> Span | None:
+        barred = [s for s in self._barred if not s.record.owed and self.stream_of(s) == stream]
         crowded = (
             len(barred) >= _MAX_BARRED or len({*map(self.epoch_of, barred)}) >= _MAX_BARRED_EPOCHS
         )
-        if crowded or not self.has_fresh:
+        if crowded or not self.has_fresh(stream):
             return None
-        size, left = self._state["batch_size"], self._epochs_end(self._next) - self._next
-        span = (
-            Span(self._next, size, min(count, left // size))
-            if left >= size
-            else Span(self._next, left)
-        )
-        self._next += span.size * span.count
-        return span
+        return self.supply.take(stream, count)
 
-    def _exists(self, position: int) -> bool:
-        return (end := end_of(self._state)) is None or position < end
+    def _by_stream(self, texts: list[str]) -> list[list[str]]:
+        keys = (spans.key_of(stream * STREAM_SPACE) for stream in self.supply.streams[1:])
+        edges = [0, *(bisect.bisect(texts, key) for key in keys), len(texts)]
+        return [texts[first:stop] for first, stop in itertools.pairwise(edges)]
 
-    def _epochs_end(self, position: int) -> int:
-        """The last epoch may be cut short."""
-        whole, end = (position // self._length + 1) * self._length, end_of(self._state)
-        return whole if end is None or position >= end else min(whole, end)
+    def _firsts(self, starts: list[int]) -> list[int | None]:
+        """Each stream's least."""
+        if len(streams := self.supply.streams) == 1:
+            return [min(starts, default=None)]
+        starts.sort()
+        edges = [
+            *(bisect.bisect_left(starts, each * STREAM_SPACE) for each in streams),
+            len(starts),
+        ]
+        return [
+            starts[first] if first < stop else None for first, stop in itertools.pairwise(edges)
+        ]
 
     # Samples that may end workers.
 
     def _note_dangerous(self, lent: Sequence[Span]) -> None:
         # A restore can lower `epochs`. A batch beyond the end is never tried, so it bars nothing.
-        out = (span for span in (*self.quarantine, *lent) if self._exists(span.start))
+        out = (span for span in (*self.quarantine, *lent) if self.order.exists(span.start))
         self._dangerous = [span for span in out if quarantine.is_dangerous(span.record)]
         self._dangerous_epochs = sorted({*map(self.epoch_of, self._dangerous)})
         self._dangerous_samples = {}
@@ -284,7 +350,7 @@ class BatchPool:
         for at, span in enumerate(self.quarantine):
             only = (*span.record.only, *samples)
             is_plain = span.record.only and span.record == Record(only=span.record.only, owed=True)
-            if is_plain and is_alike(span) and len(only) <= self._state["batch_size"]:
+            if is_plain and is_alike(span) and len(only) <= self.supply.batch_size:
                 record = Record(only=only, owed=True)
                 self.quarantine[at] = Span(span.start, len(only), 1, 0, span.carried, record)
                 return True

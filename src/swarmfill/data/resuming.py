@@ -8,33 +8,51 @@ import logging
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
-from swarmfill.data import leases, old_samplers, parts
-from swarmfill.data.pool import BatchPool, end_of
+from swarmfill.data import leases, old_samplers, parts, revising, sources
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
-from swarmfill.data.shuffle import SampleOrder
 from swarmfill.data.spans import Record, Span, trimmed
+from swarmfill.data.supply import Supply, dealt_in
+from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 
 log = logging.getLogger(__name__)
 
-_DEFAULTS: dict[str, Any] = {"fingerprint": None}
+_DEFAULTS: dict[str, Any] = {
+    "fingerprint": None,
+    "sources": None,
+    "block": 1,
+    "samples": None,
+    "ramp": (),
+}
 """The settings that a stored state may lack."""
+_REPLACED = "made_with", "orders"
 
 
 def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
+    state = _empty_state(settings)
+    revising.take_sources(state, state["made_with"])
+    return state
+
+
+def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
     settings = _DEFAULTS | dict(settings)
     return {
         **settings,
         "made_with": dict(settings),  # `apply` may change the others, such as to stop early.
-        "orders": [],  # The shuffles before a restore: (first epoch without it, shuffle, seed).
+        **revising.NO_SOURCES,  # A `Catalog`, and the `Phase`s that are in use, all as text.
         "steps": 0,
-        "next": 0,  # The first position that was never handed out.
+        "next": 0,  # The first position of stream 0 that was never handed out.
         "returned": [],  # Spans with no record, as text and in order.
         "quarantine": [],  # Those with a record, and those that wait for one of them.
         "leases": {},  # By worker, its `Account` as text.
         "open": None,  # The first position in those three that is not merely owed.
+        "lab_next": [],  # The same two for the labs' streams.
+        "lab_open": [],
+        "balance": "",  # Each stream's `Tally`.
         "aside": [],  # Spans of the present epoch that wait for its end, as text and in order.
         "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
         "owed": 0,  # How many samples the last worker was spared.
@@ -42,6 +60,7 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "health": Health({}).saved(),
         "fatal": [],  # The samples that are out for the rest of the run.
         "skipped": 0,
+        "passed_over": 0,  # How many samples restores have skipped.
     }
 
 
@@ -49,51 +68,76 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
     """A deep copy that does not visit each text. It is made after every step."""
     found = {name: copy.copy(value) for name, value in dict(state).items()}
     found["health"] = {name: copy.copy(value) for name, value in found["health"].items()}
-    return found | {"orders": copy.deepcopy(found["orders"])}
+    return found
 
 
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
+    if "catalog" in saved:
+        return copied(saved) | {"parts": list(saved.get("parts", ()))}
     if "quarantine" in saved:
-        state = _DEFAULTS | copied(saved) | {"made_with": _DEFAULTS | saved["made_with"]}
-        return state | {key: list(saved.get(key, ())) for key in ("parts", "aside")}
+        kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
+        return _empty_state(saved["made_with"]) | kept | old_samplers.one_source(saved)
     settings, values, unused = old_samplers.read(saved, seed)
-    state = first_state(settings) | copy.deepcopy(values)
-    pool = BatchPool(state, SampleOrder(state))
+    state = _empty_state(settings) | copy.deepcopy(values)
+    pool = BatchPool(state)
     pool.put(unused)
     pool.commit()
     return state
 
 
-def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, Any]:
-    """Those of `settings` that differ from what the saved run began with replace the run's."""
+def resumed(
+    saved: Mapping[str, Any], settings: Mapping[str, Any], appended: bool = False, skip: int = 0
+) -> dict[str, Any]:
+    """Those of `settings` that differ from what the saved run began with replace the run's.
+
+    A plain sampler of another length has other data, unless that was only `appended` to.
+    """
     state = migrated(saved, settings["seed"])
-    changed = {name: new for name, new in settings.items() if new != state["made_with"][name]}
+    before, old_size = state["made_with"], state["batch_size"]
+    changed = {name: new for name, new in settings.items() if not is_same(new, before[name])}
     for name, new in changed.items():
-        restoring.log_replaced(f"the sampler's {name}", state["made_with"][name], new)
-    if "length" in changed:
-        log.warning("The data set is another one, so the sampler starts at its first epoch.")
+        if name != "sources":
+            restoring.log_replaced(f"the sampler's {name}", before[name], new)
+    if "length" in changed and not (appended or settings["sources"] or before["sources"]):
+        if skip:
+            raise ConfigError("Cannot skip samples of another data set. Nothing was loaded.")
+        log.warning(
+            "The data set is another one, so the sampler starts at its first epoch. If samples "
+            "were only added at its end, pass appended=True, and no used one comes again."
+        )
         return first_state(settings)
-    if changed.keys() & {"shuffle", "seed"}:  # An epoch that has begun must keep its order.
-        begun = -(-state["next"] // state["length"])
-        state["orders"].append((begun, state["shuffle"], state["seed"]))
-    state |= changed | {"made_with": dict(settings)}
-    size, found = changed.get("batch_size"), []
-    if size and (last := _before_a_scrap(state)):
-        state["next"] = last.stop
-        found.append(last)
     pool = end_leases(state)
-    if size:
+    if skip:  # Under the saved run's weights, since it is that run's samples that are meant.
+        pool.pass_over(skip)
+    pool.commit()
+    state |= changed | {"made_with": _DEFAULTS | dict(settings)}
+    if changed.keys() & {"batch_size", "ramp"}:
+        ramp = settings["ramp"] or ((0, settings["batch_size"]),)
+        state["batch_size"] = ramp[sources.stage_at(ramp, dealt_in(state))][1]
+    unfit: set[int] = set()
+    if changed.keys() & {"sources", "length", "epochs", "shuffle", "seed", "block"}:
+        unfit = revising.take_sources(state, settings)
+    if unfit:
+        revising.void(state, unfit)
+    pool = BatchPool(state)
+    if (size := state["batch_size"]) != old_size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
-        stretches = _stretches([*pool.take_all(), *found], state["length"])
-        pool.put_recut(piece for span in stretches for piece in _recut(span, size))
+        stretches = _stretches([*pool.take_all(), *_before_scraps(pool.supply)], pool)
+        recut = (piece for span in stretches for piece in _recut(span, size))
+        pool.put_recut(piece for span in recut for piece in revising.not_empty(span, pool))
     pool.commit()
     return state
 
 
+def is_same(ours: Any, theirs: Any) -> bool:
+    """A setting may have come through a format that has no tuples."""
+    return bool(ours == theirs) or msgspec.json.encode(ours) == msgspec.json.encode(theirs)
+
+
 def end_leases(state: dict[str, Any]) -> BatchPool:
     """Gives a pool that has all their unused batches back. The caller must `commit` it."""
-    pool = BatchPool(state, SampleOrder(state))
+    pool = BatchPool(state)
     pool.put(leases.unused(state["leases"].values()))
     state["leases"] = {}
     return pool
@@ -125,20 +169,22 @@ def cut_anew(state: dict[str, Any], cut: parts.Cut) -> None:
     state["parts"] = [text, *(t for t, at in zip(texts, firsts, strict=True) if at < longest)]
 
 
-def _before_a_scrap(state: Mapping[str, Any]) -> Span | None:
-    """The fresh samples to deal apart, if the new size would end this epoch on a batch of one."""
-    size, left = state["batch_size"], -state["next"] % state["length"]
-    left = left if (end := end_of(state)) is None else min(left, max(end - state["next"], 0))
-    return Span(state["next"], min(left, size + 1)) if left % size == 1 else None
+def _before_scraps(supply: Supply) -> Iterator[Span]:
+    """The fresh samples to deal apart, if the new size would end an epoch on a batch of one."""
+    for stream, start in enumerate(list(supply.nexts)):
+        size, left = supply.batch_size, supply.left_in_lap(stream)
+        if left % size == 1 and supply.order.lap(start)[0] < start:
+            yield (span := Span(start, min(left, size + 1)))
+            supply.move(stream, span.stop)
 
 
-def _stretches(found: Iterable[Span], length: int) -> list[Span]:
+def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:
     """Batches with nothing against them. Neighbors that the same parts lack become one."""
     joined: list[Span] = []
     for batch in sorted((b for span in found for b in span.batches()), key=lambda b: b.start):
         old, last = batch.record, joined[-1] if joined else None
         new = batch.with_record(Record(old.without, old.only, owed=old.owed))
-        follows = last and last.stop == new.start and new.start % length and not old.only
+        follows = last and last.stop == new.start > pool.epoch_of(new) and not old.only
         if last and follows and (last.carried, last.noted) == (new.carried, new.noted):
             joined[-1] = replace(last, size=last.size + new.size)
         else:

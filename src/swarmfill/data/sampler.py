@@ -5,19 +5,18 @@ from __future__ import annotations
 import copy
 import itertools
 import logging
-import operator
-import reprlib
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from swarmfill.data import batch_notes, leases, resuming, spans
+from swarmfill.data import batch_notes, catalog, leases, resuming, sources, spans, standing
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
+from swarmfill.data.order import SampleOrder
 from swarmfill.data.outages import Usual
-from swarmfill.data.pool import BatchPool, end_of
+from swarmfill.data.pool import BatchPool
 from swarmfill.data.settling import Settlement
-from swarmfill.data.shuffle import SampleOrder
+from swarmfill.data.sources import Declared, Source, whole
 from swarmfill.data.spans import Span
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
@@ -27,23 +26,31 @@ log = logging.getLogger(__name__)
 
 _MOST_STEPS_WAITING = 4
 """If so many steps' batches have failed everywhere, no further fresh ones are tried."""
-_LONGEST_FINGERPRINT = 256
 
 
 class Batch(list[int]):
-    """A batch's indices."""
+    """A batch's indices. In a mixture they are numbers that `located` resolves."""
 
     epoch = 0
-    """The epoch that the batch belongs to, counted from 0."""
+    """The epoch that the batch belongs to, counted from 0. In a mixture, the least of `epochs`."""
+    epochs: Mapping[str, int] = {}
+    """By name, the epoch that each source is in."""
     seed = 0
     """A 32-bit seed for the batch's random augmentation. It is the same on every worker."""
     faults = 0
     """How often workers have already blamed it."""
+    _names: Sequence[str] = (sources.PLAIN,)
+
+    @property
+    def located(self) -> list[tuple[str, int]]:
+        """For each sample, its source's name and its index there."""
+        pairs = (catalog.located(sample, len(self._names)) for sample in self)
+        return [(self._names[slot], index) for slot, index in pairs]
 
     def like(self, indices: Sequence[int]) -> Batch:
         """Other indices, with this epoch and seed."""
         batch = Batch(indices)
-        batch.epoch, batch.seed, batch.faults = self.epoch, self.seed, self.faults
+        vars(batch).update(vars(self))
         return batch
 
 
@@ -53,29 +60,49 @@ class Sampler:
     Put `state` in the replicated state, and call `advance` in `apply`. A share is the `inner_steps`
     batches that one worker trains on for one step of the group. A batch that was not used is handed
     out again. A worker whose `fingerprint` of the data differs from the run's is refused.
+
+    In place of a `length`, a dict of `Source`s gives a mixture. `batch_size` may be a dict by the
+    count of samples from which each size applies, and the run ends after `samples` if that is set.
+    With a `block`, so many neighboring samples stay near each other in the shuffle. `appended` says
+    that a longer data set than a checkpoint's has only had samples added at its end.
     """
 
     def __init__(
         self,
-        length: int,
-        batch_size: int = 1,
+        length: int | Mapping[str, Source | None],
+        batch_size: int | Mapping[int, int] = 1,
         *,
         epochs: float | None = 1,
+        samples: int | None = None,
         shuffle: bool = True,
+        block: int = 1,
         seed: int = 0,
         inner_steps: int = 1,
         fingerprint: str | None = None,
+        appended: bool = False,
     ) -> None:
-        self.length, self.fingerprint = _whole("length", length), _checked(fingerprint)
+        epochs = None if epochs is None else sources.checked_epochs(epochs)
+        ramp, mixture = sources.staged("batch_size", batch_size, whole), None
+        if isinstance(length, Mapping):
+            if fingerprint is not None:
+                raise ConfigError("In a mixture, give each Source its own fingerprint.")
+            mixture = sources.declared(length, epochs)
+            length = sum(each.length for each in sources.from_text(mixture).values() if each)
         self._settings: dict[str, Any] = {
-            "length": self.length,
-            "batch_size": _whole("batch_size", batch_size),
-            "epochs": None if epochs is None else _epochs(epochs),
+            "length": whole("length", length),
+            "batch_size": ramp[0][1],
+            "epochs": epochs,
             "shuffle": bool(shuffle),
-            "seed": _whole("seed", seed, least=0),
-            "inner_steps": _whole("inner_steps", inner_steps),
-            "fingerprint": fingerprint,
+            "seed": whole("seed", seed, least=0),
+            "inner_steps": whole("inner_steps", inner_steps),
+            "fingerprint": sources.checked_fingerprint(fingerprint),
+            "sources": mixture,
+            "block": whole("block", block),
+            "samples": None if samples is None else whole("samples", samples),
+            "ramp": ramp if len(ramp) > 1 else (),
         }
+        self.length: int = self._settings["length"]
+        self.fingerprint, self._appended = fingerprint, bool(appended)
         self._named = self._settings
         self.state = resuming.first_state(self._settings)
         """Plain values only. A join loads it in place, settings included."""
@@ -96,24 +123,52 @@ class Sampler:
         """A thread's id, and the snapshot that it sees while another thread advances this one."""
         restoring.register(self)
 
+    @staticmethod
+    def of(state: Mapping[str, Any]) -> Sampler:
+        """For adapters: one that holds a copy of that state, and was made as its run's was."""
+        sampler = Sampler(state["length"])
+        state = resuming.migrated(state, 0)
+        sampler._settings = sampler._named = dict(state["made_with"])
+        sampler.fingerprint = state["fingerprint"]
+        sampler.load_state_dict(state)
+        return sampler
+
+    @property
+    def sources(self) -> dict[str, Declared]:
+        """For adapters: those of a mixture, as this worker has declared them."""
+        return _sources(self._settings)
+
     def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
         self._require_fingerprint()
         self._name_replaced()
-        return self._indices(self.span(rank, size, self._asked_for(inner_step)))
+        return _indices(*self._dealt(rank, size, self._asked_for(inner_step)))
 
     def span(self, rank: int, size: int, inner_step: int) -> Span | None:
         """For adapters: that batch, with what is known of it."""
+        return self._dealt(rank, size, inner_step)[0]
+
+    def require_no_labs(self) -> None:
+        """For adapters whose batches go by rank."""
+        if any(each and each.labs for each in sources.declared_in(self._settings).values()):
+            raise ConfigError(
+                "A source that belongs to some labs needs a worker of StreamingDiLoCo or DiLoCo, "
+                "which deal batches by name. No sample was taken."
+            )
+
+    def _dealt(self, rank: int, size: int, inner_step: int) -> tuple[Span | None, SampleOrder]:
+        """A batch that goes by rank may lie in a phase that the state does not have yet."""
         if self.lease:
-            return self.lease.batch(inner_step)
+            return self.lease.batch(inner_step), self.order
+        self.require_no_labs()
         if not 0 <= rank < size:
             raise ValueError(f"There is no rank {rank} among {size} workers.")
         if not 0 <= inner_step < self.state["inner_steps"]:
             raise ValueError(f"A step has {self.state['inner_steps']} batches, not {inner_step}.")
-        dealt = Lease(spans=tuple(spans.numbered(self._deal(self.open_pool(), size), 0)))
+        dealt = Lease(spans=tuple(spans.numbered(self._deal(pool := self.open_pool(), size), 0)))
         first = self._turn(rank, size) * self.state["inner_steps"]
-        return dealt.batch(first + inner_step)
+        return dealt.batch(first + inner_step), pool.order
 
     @staticmethod
     def put_back(
@@ -172,20 +227,22 @@ class Sampler:
     @property
     def done(self) -> bool:
         """Every epoch is complete, but for the samples that are `owed` to a lone worker."""
-        end = end_of((shown := self._shown()).state)
-        return end is not None and shown.first_open() >= end and not shown.state["retrying"]
+        return standing.is_done(dict(self._shown().state))
 
     @property
     def epoch(self) -> int:
-        """How many epochs are complete."""
-        shown = self._shown()
-        epoch, epochs = shown.first_open() // self.length, shown.state["epochs"]
-        return epoch if epochs is None else min(epoch, int(epochs))
+        """How many epochs are complete. In a mixture, of the source that has had the fewest."""
+        return standing.least_epoch(dict(self._shown().state))
 
     @property
     def extent(self) -> tuple[int, int | None]:
-        """For adapters: the run's batch size, and the samples of all its epochs if they end."""
-        return self.state["batch_size"], end_of(self.state)
+        """For adapters: the present batch size, and the run's samples if their number is known."""
+        state = dict(self.state)
+        return state["batch_size"], standing.total(state)
+
+    def progress(self) -> dict[str, standing.Progress]:
+        """By name, how far each source has come."""
+        return standing.progress(dict(self._shown().state))
 
     @property
     def owed(self) -> int:
@@ -194,8 +251,9 @@ class Sampler:
 
     @property
     def skipped(self) -> int:
-        """How many samples were given up, counted once for each epoch that went without them."""
-        return int(self._shown().state["skipped"])
+        """How many samples were given up or skipped, once for each epoch that went without them."""
+        state = self._shown().state
+        return int(state["skipped"] + state["passed_over"])
 
     def state_dict(self) -> dict[str, Any]:
         return resuming.copied(self.state)
@@ -210,9 +268,9 @@ class Sampler:
         self.shown = None
         self.state.update(resuming.migrated(state_dict, self._settings["seed"]))
 
-    def resumed(self, saved: Mapping[str, Any]) -> dict[str, Any]:
+    def resumed(self, saved: Mapping[str, Any], skip: int = 0) -> dict[str, Any]:
         """Returns the state that continues from `saved` under this sampler's settings."""
-        return resuming.resumed(saved, self._settings)
+        return resuming.resumed(saved, self._settings, self._appended, skip)
 
     def _asked_for(self, inner_step: int | None) -> int:
         self.reads, self.was_asked = self.reads + 1, True
@@ -225,19 +283,23 @@ class Sampler:
     # Assigning batches. A `Lender` also uses the first two methods.
 
     def open_pool(self) -> BatchPool:
-        return BatchPool(self.state, self.order)
+        return BatchPool(self.state)
 
     def settlement(self, pool: BatchPool, update: Update) -> Settlement:
-        return Settlement(pool, update, bool(self.length % self.state["batch_size"]))
+        state = self.state
+        may_be_short = state["sources"] or state["ramp"] or self.length % state["batch_size"]
+        return Settlement(pool, update, bool(may_be_short))
 
     def first_open(self) -> int:
-        """The first position that has yet to be used, and is not merely owed."""
+        """The first position of stream 0 that has yet to be used, and is not merely owed."""
         state = self.state.copy()  # Another thread may be advancing it.
         return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
     def failures(self) -> tuple[int, int]:
         """How many samples are given up or put aside, and how many the run has been through."""
-        return self.skipped + len(self.state["aside"]), self.first_open()
+        state = dict(self._shown().state)
+        through = standing.settled(state) - state["passed_over"]
+        return state["skipped"] + len(state["aside"]), max(through, 0)
 
     def faces_suspect(self) -> bool:
         """Whether the only worker's next batch is one on which another worker was lost."""
@@ -264,7 +326,7 @@ class Sampler:
         retries, waiting = wanted, spans.total(ready)
         if (
             waiting <= _MOST_STEPS_WAITING * wanted
-            and pool.has_fresh
+            and pool.has_fresh()
             and pool.health.all_look_broken()
         ):
             # They may only have had bad batches. Fresh ones show whether that is so.
@@ -290,24 +352,30 @@ class Sampler:
                 self.state["leases"] = {}
                 pool.commit()
 
-    def _indices(self, batch: Span | None) -> Batch:
-        if not batch:
-            return Batch()
-        indices = Batch(self.order.samples(batch))
-        indices.epoch, indices.seed = batch.start // self.length, self.order.seed(batch)
-        indices.faults = len(batch.record.faults)
-        return indices
-
     def _name_replaced(self) -> None:
         """Warns of each setting of this worker's that a join has replaced with the run's."""
         if (theirs := self.state["made_with"]) != self._named:
             self._named = dict(theirs)
             for name, own in self._settings.items():
-                if theirs[name] != own:
+                if name == "sources" and theirs[name] != own:
+                    log.warning(
+                        "This worker takes on the run's weights and epochs for its sources."
+                    )
+                elif not resuming.is_same(theirs[name], own):
                     text = "This worker's sampler has %s = %s, and takes on the run's %s."
                     log.warning(text, name, own, theirs[name])
 
     def _require_length(self, state: Mapping[str, Any]) -> None:
+        if state.get("sources") != self._settings["sources"]:
+            ours, theirs = map(_identities, (self._settings, state))
+            for name in sorted(
+                name for name in ours | theirs if ours.get(name) != theirs.get(name)
+            ):
+                raise ConfigError(
+                    f"The source {name!r} has {ours.get(name, 'no place')} on this worker, and "
+                    f"{theirs.get(name, 'no place')} in the run. No sample was taken. Give every "
+                    "worker the same sources."
+                )
         if state["length"] != self.length:
             raise ConfigError(
                 f"This worker's data set has {self.length:,} samples, and the run's has "
@@ -330,24 +398,23 @@ def _outcomes(update: Update, applied: bool) -> Iterator[tuple[int, str, Note | 
         yield rank, name, Note(faulty=name not in update.declared)
 
 
-def _whole(name: str, value: int, least: int = 1) -> int:
-    if not (hasattr(value, "__index__") and least <= value < 1 << 63):
-        raise ConfigError(f"{name} must be a whole number from {least} to 2**63 - 1, not {value!r}")
-    return operator.index(value)
+def _sources(settings: Mapping[str, Any]) -> dict[str, Declared]:
+    declared = sources.from_text(settings.get("sources") or "{}")
+    return {name: each for name, each in declared.items() if each}
 
 
-def _epochs(epochs: float) -> float:
-    """With a fraction, the run ends within its last epoch."""
-    if isinstance(epochs, float) and 0 < epochs < 1 << 53:
-        return int(epochs) if epochs.is_integer() else float(epochs)
-    return _whole("epochs", epochs)  # type: ignore[arg-type]
+def _identities(settings: Mapping[str, Any]) -> dict[str, str]:
+    return {name: each.identity for name, each in _sources(settings).items()}
 
 
-def _checked(fingerprint: str | None) -> str | None:
-    fits = isinstance(fingerprint, str) and 0 < len(fingerprint) <= _LONGEST_FINGERPRINT
-    if fingerprint is not None and not (fits and fingerprint.isprintable()):
-        raise ConfigError(
-            f"fingerprint must be printable text of 1 to {_LONGEST_FINGERPRINT} characters, such "
-            f"as a hash's hexdigest(), not {reprlib.repr(fingerprint)}"
-        )
-    return fingerprint
+def _indices(batch: Span | None, order: SampleOrder) -> Batch:
+    if not batch:
+        return Batch()
+    indices = Batch(order.samples(batch))
+    indices._names = order.catalog.names
+    indices.epochs, indices.seed = order.epochs(batch), order.seed(batch)
+    indices.epoch, indices.faults = (
+        min(indices.epochs.values(), default=0),
+        len(batch.record.faults),
+    )
+    return indices

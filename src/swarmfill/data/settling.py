@@ -27,8 +27,8 @@ class Settlement:
         self._were_absent = set(pool.health.absent)
         self.overflows = 0
         """How many it has traced to a bad batch."""
-        self.held = 0
-        """How many workers are held back. They are no witnesses, and may stay so to the end."""
+        self.held: Collection[str] = ()
+        """The workers that are held back. They are no witnesses, and may stay so to the end."""
 
     @property
     def awaits_workers(self) -> bool:
@@ -67,7 +67,7 @@ class Settlement:
         elif starts := [piece.start for piece, _ in failed if not piece.record.shown]:
             pool.health.note_no_success(name, starts[0])
         for piece, note in failed:
-            size = self._update.size - (self.held if pool.is_pressing(piece) else 0)
+            size = self._witnesses(piece)
             batch, convicted = pool.health.count_failure(piece, name, note, size)
             if convicted:
                 pool.put(rest := self._give_up(batch, note))
@@ -79,6 +79,23 @@ class Settlement:
             else:
                 pool.put([batch])
         return used
+
+    def held_back(self, name: str, share: Iterable[Span], size: float) -> None:
+        """Its offer from these batches was too large. With no `size`, they get no mark.
+
+        Only a worker that has been in line can vouch for a batch. A lab's new workers cannot show
+        that once all fresh data is gone, and letting them would let a wrong rate in.
+        """
+        pool = self._pool
+        for span in share:
+            stream = pool.stream_of(span)
+            is_last = stream and span.record.held and not any(map(pool.has_fresh, (0, stream)))
+            span = span.noting(holds=span.record.holds + 1) if is_last else span
+            if span.record.holds >= quarantine.MAX_FAILURES:
+                why = "whose offers were too large, and which no worker of their lab could check"
+                pool.skip(pool.order.samples(span), why)
+            else:
+                pool.put([span.noting(held=(name, size)) if size else span])
 
     def unheard(self, name: str, share: Iterable[Span]) -> None:
         """The worker may have died on one of these batches, which its departure will show.
@@ -108,6 +125,15 @@ class Settlement:
         pool.step += 1
         return judged[: len(lent)]
 
+    def _witnesses(self, span: Span) -> int:
+        """How many workers could try it."""
+        pool, update = self._pool, self._update
+        held = self.held if pool.is_pressing(span) else ()
+        if not (stream := pool.stream_of(span)):
+            return update.size - len(held)
+        members = {*update.contributors, *update.nonfinite, *update.absent}.difference(held)
+        return len(pool.catalog.readers(stream, members))
+
     def _sentenced(self, span: Span, alone: bool) -> list[Span]:
         """What is left of it, after the deaths that it has been through."""
         pool, record = self._pool, span.record
@@ -131,7 +157,7 @@ class Settlement:
             log.warning(
                 "These samples may have ended other workers, so the last one does not get them. "
                 "They are owed until it has company, also after a restore: %s",
-                pool.order.samples(span),
+                pool.order.named(pool.order.samples(span)),
             )
             return [span.noting(owed=True)]
         return [span]

@@ -1,6 +1,6 @@
 """The sampler's unit of bookkeeping: a span of batches, and the record of what befell them.
 
-The orders of all epochs lie end to end, and a batch is a range of positions in them. Batches stay
+A batch is a range of positions in a stream, and `order` says which samples those are. Batches stay
 together in one span until their fates differ, so that no step has to visit each of them.
 """
 
@@ -67,14 +67,16 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     held: tuple[str, float] | None = None
     """The last worker whose offer from it was too large, and that offer's size. It is no failure,
-    and never counts towards giving the batch up."""
+    and counts towards giving the batch up only as `holds`."""
+    holds: int = 0
+    """How often a lab's own batch was held again once that lab had no fresh one."""
 
 
 _EMPTY = Record()
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Batches of one size that lie end to end in one epoch."""
+    """Batches of one size that lie end to end in one lap."""
 
     start: int
     size: int
@@ -169,9 +171,18 @@ _KEY_DIGITS = 24
 _encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(Span).decode
 
 
+def key_of(position: int) -> str:
+    """Begins a text, which then sorts by that position."""
+    return str(position).zfill(_KEY_DIGITS)
+
+
+def without_key(text: str) -> str:
+    return text[_KEY_DIGITS:]
+
+
 def to_text(span: Span, turn: int = 0) -> str:
     """Texts sort by their turns. That is the span's start, unless a later position is given."""
-    return str(max(span.start, turn)).zfill(_KEY_DIGITS) + _encode(span).decode()
+    return key_of(max(span.start, turn)) + _encode(span).decode()
 
 
 def turn_of(text: str) -> int:

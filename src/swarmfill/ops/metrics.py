@@ -26,6 +26,11 @@ log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 16
 _RETRY_S = 1.0
+_SOURCES = [
+    ("samples", "How many of a mixture's source have been handed out."),
+    ("weight", "The share of the samples that it is meant to have now."),
+    ("share", "The share that it has lately had."),
+]
 _LEARNING = [
     ("own_loss", "loss", "The loss of this worker's last batch."),
     ("peak_loss", "peak_loss", "The highest of those in about a minute."),
@@ -209,6 +214,11 @@ def families(status: Status) -> Iterator[Metric]:
             if (value := getattr(report.meters.learning, field)) is not None:
                 own = GaugeMetricFamily(f"swarmfill_{name}", meaning, labels=["lab"])
                 yield _filled(own, [(report.lab, value)])
+        for field, meaning in _SOURCES if report.meters.sources else ():
+            own = GaugeMetricFamily(f"swarmfill_source_{field}", meaning, labels=["source"])
+            yield _filled(
+                own, [(each.name, getattr(each, field)) for each in report.meters.sources]
+            )
     went = CounterMetricFamily("swarmfill_departures", "Those that it saw.", labels=["reason"])
     yield _filled(went, group.departure_counts.items())
     if join := report.join:

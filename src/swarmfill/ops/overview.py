@@ -13,7 +13,7 @@ from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.group.node.status import MemberStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Role
-from swarmfill.ops.report import Join, Learning, Report, lab_of
+from swarmfill.ops.report import Join, Learning, Report, SourceShare, lab_of
 from swarmfill.ops.wire import (
     MAX_RELAYED,
     AskReports,
@@ -58,6 +58,7 @@ class Overview(Status, frozen=True, kw_only=True, tag="Status"):
     """The latest first."""
     refused: dict[str, str]
     """Why each was not asked that answered with a certificate which is not accepted."""
+    sources: tuple[SourceShare, ...] = ()
 
 
 async def look(addresses: Sequence[str], credentials: Credentials) -> Status:
@@ -174,7 +175,13 @@ def overview(
         workers=workers,
         joins=dict(joins[:_RECENT_JOINS]),
         refused=dict(refused),
+        sources=max((each.sources for each in meters), key=_samples_in, default=()),
     )
+
+
+def _samples_in(sources: Sequence[SourceShare]) -> tuple[int, int]:
+    """The latest report has the most."""
+    return sum(each.samples for each in sources), len(sources)
 
 
 def _sum(reports: Sequence[Report | None]) -> Sum:

@@ -21,6 +21,20 @@ class Learning(msgspec.Struct, frozen=True):
     """The highest of its groups' learning rates."""
 
 
+class SourceShare(msgspec.Struct, frozen=True, array_like=True):
+    """How far one source of a mixture has come. `Sampler.progress` gives the same."""
+
+    name: str
+    samples: int
+    epochs: float
+    weight: float
+    share: float
+    behind: int
+    labs: tuple[str, ...]
+    workers: int | None
+    is_open: bool
+
+
 class Meters(msgspec.Struct, frozen=True):
     """A trainer's figures. Rates cover about a minute, and totals this worker's whole life."""
 
@@ -44,6 +58,8 @@ class Meters(msgspec.Struct, frozen=True):
     """The whole group's, under streaming."""
     late_share: float = 0.0
     """Of the data, what will come after the end of the learning rate's schedule."""
+    sources: tuple[SourceShare, ...] = ()
+    """A mixture's. Only a few workers report them."""
 
     def at(self, now: float) -> Meters:
         if now < self.expires_at:

@@ -6,8 +6,9 @@ from collections.abc import Mapping
 from time import monotonic
 from typing import NamedTuple
 
+from swarmfill.data.hands import trusting
 from swarmfill.data.leases import Account, Lease
-from swarmfill.data.lending import Carried, Lender, staying
+from swarmfill.data.lending import Carried, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
@@ -71,10 +72,10 @@ class Dealer:
             # Each asks for its own `overlap`, but they are served alike.
             least = max((header.lead for header in working.values()), default=0)
             has_held = doubted or any(span.record.held for span in pool.quarantine)
-            checkers = outcome.memory.checkers(staying(update) if has_held else (), pool.has_fresh)
+            screen = outcome.memory.checkers if has_held else trusting
             # A joiner gets its lease with its rank, one step before its first header.
             names = dict.fromkeys((*working, *(update.arrived if least else ())))
-            lender.lend(update, names, least, least + least // 2, checkers)
+            lender.lend(update, names, least, least + least // 2, screen)
         return self.is_done and {header.pending for header in working.values()} == {False}
 
     def _overdue(

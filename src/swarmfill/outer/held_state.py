@@ -176,11 +176,13 @@ def _streaming_values(description: Description) -> dict[str, Any]:
 def _terms(values: Mapping[str, Any]) -> dict[str, str]:
     """The settings that `apply` depends on, and that the state's own values do not carry."""
     names = "parts", "inner_steps", "bits", "the sampler's length"
-    return {name: values[_ADAPTER]["settings"].get(name, "missing") for name in names}
+    settings = values[_ADAPTER]["settings"]
+    sources = sorted((n, each) for n, each in settings.items() if n.startswith("the source "))
+    return {name: settings.get(name, "missing") for name in names} | {"the sources": str(sources)}
 
 
 def _sampler_of(values: Mapping[str, Any]) -> Sampler | None:
-    return Sampler(values["sampler"]["length"]) if "sampler" in values else None
+    return Sampler.of(values["sampler"]) if "sampler" in values else None
 
 
 def _plain(value: object, path: str) -> Any:

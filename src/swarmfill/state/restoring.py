@@ -85,6 +85,7 @@ class Saved:
     """Each tensor's bytes."""
     step: int
     prefer: Preferences = field(default_factory=Preferences)
+    skip_samples: int = 0
 
     def safe_for(self, state: State) -> Saved:
         """A state that may be a run's last copy is overwritten only once every byte is here."""
@@ -138,8 +139,10 @@ class Resumable(Protocol):
 
     state: dict[str, Any]
 
-    def resumed(self, saved: Mapping[str, Any]) -> dict[str, Any]:
-        """The state that goes on from `saved` under its own settings. Changes nothing."""
+    def resumed(self, saved: Mapping[str, Any], skip: int = 0) -> dict[str, Any]:
+        """The state that goes on from `saved` under its own settings, without the next `skip`
+        samples. Changes nothing.
+        """
 
 
 _owners: weakref.WeakValueDictionary[int, Resumable] = weakref.WeakValueDictionary()
@@ -152,6 +155,7 @@ def restore(state: State, saved: Saved) -> None:
                 saved = replace(saved, contents=contents.in_memory(saved.contents))
             state.restore(saved)
         else:
+            require_skipper(saved.skip_samples, 0)
             saved.load_into(state)
     except LayoutMismatch as error:
         raise CheckpointMismatch(error.tensor, error.ours, error.theirs) from None
@@ -177,9 +181,19 @@ def log_fresh(name: str) -> None:
     log.warning("The checkpoint has no %r, so that starts afresh.", name)
 
 
-def resumed_values(root: Any, values: bytes) -> bytes:
+def require_skipper(skip_samples: int, samplers: int) -> None:
+    """`samplers` counts those that both the program and the checkpoint have."""
+    if skip_samples and samplers != 1:
+        raise ConfigError(
+            f"skip_samples needs one sampler in both the state and the checkpoint, and there are "
+            f"{samplers}. Nothing was loaded."
+        )
+
+
+def resumed_values(root: Any, values: bytes, skip_samples: int = 0) -> bytes:
     """A saved tree's encoded `values`, with those of each `Resumable` in `root` resumed."""
     owners = list(_owners_in(root, ("state",)))
+    require_skipper(skip_samples, len(owners))
     if not owners:
         return values
     tree = {"state": codec.decode(values, _Extension)}
@@ -189,10 +203,11 @@ def resumed_values(root: Any, values: bytes) -> bytes:
         for each in path:
             parent = parent.setdefault(each, {}) if isinstance(parent, dict) else _at(parent, each)
         if isinstance(saved := _at(parent, key), dict):
-            saved_now = owner.resumed(dict(saved))
+            saved_now = owner.resumed(dict(saved), skip_samples)
             saved.clear()
             saved.update(saved_now)
         elif isinstance(parent, dict) and key not in parent:
+            require_skipper(skip_samples, 0)
             log_fresh(name)
             parent[key] = owner.state
         else:

@@ -18,9 +18,11 @@ import torch
 
 from swarmfill import shortage
 from swarmfill.data.sampler import Batch, Sampler
+from swarmfill.data.watch import SourceWatch
 from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
 from swarmfill.outer import last_word
+from swarmfill.torch.data import datasets
 from swarmfill.torch.data.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
@@ -200,7 +202,7 @@ class Worker:
         core.controls.adapt(lambda: filter(None, [training.sampler]))
         self._closed = self._is_editing = False
         self._commits = 0
-        self._seen = Seen()
+        self._seen, self._watch = Seen(), SourceWatch()
         self._dealt_for: object = None
         self._in_hand: Batch | None = None
         self._deals = self._between_batches = False
@@ -229,6 +231,10 @@ class Worker:
 
     def _meter(self, tokens: float) -> None:
         self.core.controls.meter.used = self._training.used
+        if (sampler := self._training.sampler) and sampler.state["sources"]:
+            self.core.controls.meter.sources = self._watch.read(
+                time.monotonic(), sampler, self.rank
+            )
         self.core.controls.meter.leave(time.monotonic(), self.step, tokens, self.loss)
 
     def _commit(self, loss: float | None, weight: float) -> Commit:
@@ -289,9 +295,12 @@ class Worker:
 
         `options` are those of `DataLoader`, such as `num_workers` and `collate_fn`. A sample that
         is None is a failed read, unless `filters=True` says that the data set drops it on purpose.
+        For a mixture, `dataset` is a dict of the data sets that this worker's lab may read.
         """
         sampler = require_sampler(self._training)
         loader = Loader(sampler, dataset, options, seen=self._seen)
+        if sampler.sources:
+            datasets.require_own(sampler, dataset, self.name)
         return self._batches(sampler, loader.load)
 
     def _batches(self, sampler: Sampler, read: Callable[[int, int, int], Any]) -> Iterator[Any]:
@@ -421,7 +430,11 @@ class Worker:
             batch = None
         self.core.controls.note_ending()
         if batch:
-            log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
+            log.error(
+                "%s ends this worker on the samples %s.",
+                type(error).__name__,
+                require_sampler(self._training).order.named(batch),
+            )
         # With several ranks, the error may only mean that another rank was killed.
         alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
         if batch and alone:
@@ -513,9 +526,12 @@ def sampler_entries(
         raise ConfigError(f"sampler must be a swarmfill.Sampler, not {type(sampler).__name__}")
     if inner_steps not in (None, sampler.state["inner_steps"]):
         raise ConfigError(f"make the sampler with inner_steps={inner_steps}")
-    settings: dict[str, object] = {"the sampler's length": sampler.length}
+    settings: dict[str, object] = {}
     if sampler.fingerprint is not None:
         settings["the data's fingerprint"] = sampler.fingerprint
+    for name, source in sampler.sources.items():
+        settings[f"the source {name}"] = source.identity
+    settings["the sampler's length"] = sampler.length
     return {"sampler": sampler}, settings
 
 

@@ -18,6 +18,7 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
+from swarmfill.data.sources import whole
 from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
@@ -398,17 +399,21 @@ def restore(
     seeded: Any = None,
     *,
     prefer: Mapping[str, str] | None = None,
+    skip_samples: int = 0,
 ) -> int:
     """Loads a checkpoint of `swarmfill pull` into `state`, and returns its step, for `found`.
 
     It raises where a PyTorch program and the file differ and either value may be the one meant.
     `prefer` settles that, by mapping names or patterns to "checkpoint" or "program". The rate of a
     parameter group that was added during the run takes "checkpoint", or "group N" to follow that.
+
+    With `skip_samples`, the sampler skips the next so many that the saved run would have used.
     """
     preparation.drop_early_copies()
+    skip_samples = whole("skip_samples", skip_samples, least=0)
     loaded = _as_state(state, seeded)
     root = None if loaded is state else state
-    step = checkpoint.restore(loaded, path, restoring.Preferences(prefer), root)
+    step = checkpoint.restore(loaded, path, restoring.Preferences(prefer), root, skip_samples)
     if isinstance(loaded, Tree):
         loaded.release()
     return step

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
+import operator
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -72,10 +74,12 @@ class Reader(Dataset[Any]):
         collate: Callable[[Any], Any] | Split,
         start: Callable[[int], object] | None = None,
         filters: bool = False,
+        is_mixture: bool = False,
     ) -> None:
+        """A mixture's `dataset` is a dict of them."""
         self._dataset, self._collate, self._start = dataset, collate, start
-        self._filters = filters
-        self._epoch: int | None = None
+        self._filters, self._is_mixture = filters, is_mixture
+        self._epochs: dict[str, int] = {}
 
     def start(self, worker_id: int) -> None:
         """A loader's `worker_init_fn`. The caller's own expects to find the caller's data set."""
@@ -93,17 +97,12 @@ class Reader(Dataset[Any]):
 
     def _loaded(self, request: Batch | Probe) -> Any:
         """Collates too, since that may draw random numbers."""
-        dataset, batch = self._dataset, request.batch if isinstance(request, Probe) else request
-        if batch.epoch != self._epoch:
-            _set_epoch(dataset, batch.epoch)
-            self._epoch = batch.epoch
+        batch = request.batch if isinstance(request, Probe) else request
+        self._set_epochs(batch)
         missing: dict[int, None] = {}
 
         def read(indices: list[int]) -> Any:
-            if read_many := getattr(dataset, "__getitems__", None):
-                samples = read_many(list(indices))
-            else:
-                samples = [dataset[index] for index in indices]
+            samples = self._read(batch.like(indices))
             listed = zip(indices, samples if isinstance(samples, list) else (), strict=False)
             missing.update(pair for pair in listed if pair[1] is None)
             if missing and isinstance(request, Probe):
@@ -119,6 +118,26 @@ class Reader(Dataset[Any]):
             else:
                 whole = self._collate(read(list(batch)))
             return Partial(whole, list(missing)) if missing else whole
+
+    def _set_epochs(self, batch: Batch) -> None:
+        for name in dict(batch.located):
+            if (epoch := batch.epochs.get(name, batch.epoch)) != self._epochs.get(name):
+                _set_epoch(self._dataset[name] if self._is_mixture else self._dataset, epoch)
+                self._epochs[name] = epoch
+
+    def _read(self, batch: Batch) -> Any:
+        if not self._is_mixture:
+            return _read(self._dataset, list(batch))
+        samples = []
+        for name, pairs in itertools.groupby(batch.located, operator.itemgetter(0)):
+            samples += _read(self._dataset[name], [index for _, index in pairs])
+        return samples
+
+
+def _read(dataset: Any, indices: list[int]) -> Any:
+    if read_many := getattr(dataset, "__getitems__", None):
+        return read_many(indices)
+    return [dataset[index] for index in indices]
 
 
 def collated(batch: Any) -> Any:

@@ -45,11 +45,14 @@ class Feed:
 
     def new_loader(self, dataset: Any, options: dict[str, Any]) -> Loader:
         assert self._mirror
-        if (size := self._mirror.state["batch_size"]) < (among := self._node.share.among):
+        state, among = self._mirror.state, self._node.share.among
+        sizes = [size for _, size in state["ramp"]] or [state["batch_size"]]
+        if (size := min(sizes)) < among:
             raise ConfigError(
                 f"A batch of {size} cannot be divided among {among} ranks. The sampler's "
                 "batch_size is a whole worker's."
             )
+        size = max(sizes, key=lambda each: each % among)
         if size % among and self._node.leads and not self._warned:
             self._warned = True
             log.warning(

@@ -15,6 +15,7 @@ import torch
 from swarmfill.checkpoint.locations import locate
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.torch.compat.numbers import as_number
+from swarmfill.torch.data import datasets
 from swarmfill.torch.member import Standby, Used, Worker, require_sampler, require_weight
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.state.keeping import values_kept
@@ -169,6 +170,7 @@ class RankWorker(Worker):
         team = self._team
         sampler, feed = require_sampler(team.training), team.feed
         loader = feed.new_loader(dataset, options)
+        datasets.require_own(sampler, dataset, self.name)
 
         def own() -> Iterator[Any]:
             whole = self._real._batches(sampler, feed.load) if team.node.leads else iter(())

@@ -105,10 +105,13 @@ class Restore:
     def rewritten(self) -> Saved:
         own = self._theirs[OWN]
         values = {OWN: {**self._own[OWN], "trained": own["trained"], "notes": own.get("notes", {})}}
+        skip, samplers = self._saved.skip_samples, 0
         for name, component in self._components.items():
             values[name] = (self._theirs if name in self._kept else self._own)[name]
             if name in self._kept and isinstance(component.target, restoring.Resumable):
-                values[name] = component.target.resumed(values[name])
+                values[name] = component.target.resumed(values[name], skip)
+                samplers += 1
+        restoring.require_skipper(skip, samplers)
         dropped = self._tensors_of(self._theirs, self._dropped)
         dropped -= {spec.name for name in self._kept for spec in specs_in(self._theirs.get(name))}
         pairs = zip(self._saved.description.tensors, self._saved.contents, strict=True)

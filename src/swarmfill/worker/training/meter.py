@@ -8,7 +8,7 @@ import threading
 from collections import deque
 from typing import NamedTuple
 
-from swarmfill.ops.report import Join, Learning, Meters
+from swarmfill.ops.report import Join, Learning, Meters, SourceShare
 from swarmfill.updates.results import JoinReport
 
 _WINDOW_S, _SAMPLE_S = 60.0, 1.0
@@ -45,6 +45,7 @@ class TrainingMeter:
         self.held_back, self.late_share = False, 0.0
         self.used: tuple[int, int] | None = None
         """The group's samples and tokens."""
+        self.sources: tuple[SourceShare, ...] = ()
         self._learning = Learning()
         self._losses, self._norms = _Peak(), _Peak()
         self._samples: deque[_Totals] = deque()
@@ -110,6 +111,7 @@ class TrainingMeter:
             samples_used=samples_used,
             tokens_used=tokens_used,
             late_share=self.late_share,
+            sources=self.sources,
         )
 
 

@@ -290,9 +290,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
         memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
-        with lender.changing() as (pool, _):
-            checkers = memory.checkers(staying(update), pool.has_fresh)
-            lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
+        lender.lend(update, answers, self._inner_steps, self._inner_steps, memory.checkers)
 
     def _end_round(
         self, update: Update, answers: Mapping[str, Answer], screening: Screening

@@ -104,6 +104,8 @@ class Replica(Scheme):
         objects |= named("scaler", scaler, GradScaler)
         samplers, of_sampler = sampler_entries(sampler, inner_steps=1)
         objects |= samplers
+        if sampler:
+            sampler.require_no_labs()
         settings: dict[str, Any] = {**of_sampler, **self.further_settings}
         self._scaler = scaler if scaler and scaler.is_enabled() else None
         self._model = model

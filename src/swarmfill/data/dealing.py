@@ -1,0 +1,102 @@
+"""One step's deal: which of the pool's batches go to the workers that are running out."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Sequence
+
+from swarmfill.data import quarantine
+from swarmfill.data.balance import Balance
+from swarmfill.data.hands import Hands, Screen
+from swarmfill.data.pool import BatchPool
+from swarmfill.data.spans import Span
+from swarmfill.updates.results import Update
+
+
+class Deal:
+    """Each stream is dealt among its own readers, as if they were the whole group."""
+
+    def __init__(
+        self,
+        pool: BatchPool,
+        update: Update,
+        holders: Collection[str],
+        wants: dict[str, int],
+        screen: Screen,
+    ) -> None:
+        self._pool, self._update, self._hands = pool, update, Hands(wants)
+        self._streams, catalog = pool.supply.streams, pool.catalog
+        members = {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
+        self._readers = [len(catalog.readers(stream, holders)) for stream in self._streams]
+        self._checkers = [
+            screen(catalog.readers(stream, members), pool.has_fresh(stream))
+            for stream in self._streams
+        ]
+        self._takers = [
+            set(catalog.readers(stream, wants)).difference(checkers.barred)
+            for stream, checkers in enumerate(self._checkers)
+        ]
+        self._refill = min(wants.values())
+
+    def hands(
+        self, lent: Sequence[Span], pace: int, joiners: Collection[str], most: int
+    ) -> dict[str, list[Span]]:
+        """Each of the `joiners` begins with a fresh batch. `most` is the length of a full lease."""
+        pool, hands, streams = self._pool, self._hands, self._streams
+        weights = [pool.supply.weight(stream) for stream in streams]
+        balance = Balance(pool.balance, weights, self._readers) if len(streams) > 1 else None
+        ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
+        firsts = {name: self._first(name) for name in joiners}
+        for stream in streams:
+            if own := [span for span in ready if pool.stream_of(span) == stream]:
+                self._deal_again(stream, own)
+        size = pool.supply.batch_size
+        for stream in sorted(streams[1:], key=self._readers.__getitem__):
+            assert balance
+            self._deal_plain(stream, balance.quotas(stream, self._room(stream), size))
+        for stream in 0, *(balance.by_credit() if balance else ()):
+            self._deal_plain(stream, self._room(stream))
+        dealt = {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
+        if balance:
+            taken = [0] * len(streams)
+            for span in (span for hand in dealt.values() for span in hand):
+                taken[pool.stream_of(span)] += span.size * span.count
+            pool.balance = balance.after(taken, self._refill * size, most * size)
+        return dealt
+
+    def _room(self, stream: int) -> dict[str, int]:
+        return self._hands.room(self._takers[stream])
+
+    def _first(self, name: str) -> list[Span]:
+        for stream in self._streams:
+            if name in self._takers[stream] and (first := self._pool.take(1, True, stream)):
+                self._hands.wants[name] -= 1
+                return first
+        return []
+
+    def _deal_plain(self, stream: int, room: dict[str, int]) -> None:
+        if wanted := sum(room.values()):
+            self._hands.deal_evenly(self._pool.take(wanted, stream=stream), room)
+
+    def _deal_again(self, stream: int, ready: Sequence[Span]) -> None:
+        """Deals the quarantine's `ready` batches, and puts back those that nobody takes."""
+        pool, hands, checkers = self._pool, self._hands, self._checkers[stream]
+        suspects, held, pressing, others = (list[Span]() for _ in range(4))
+        for span in ready:
+            if span.record.lost:
+                suspects.append(span)
+            elif quarantine.held_size(span):
+                (pressing if pool.is_pressing(span) else held).append(span)
+            else:
+                others.append(span)
+        takers = self._takers[stream]
+        pool.put(hands.deal_held(pressing, checkers.last, checkers.held, takers))
+        pool.put(hands.deal_held(held, checkers.usual, checkers.held, takers))
+        pool.put(hands.deal_suspects(suspects, self._witnesses(stream), takers))
+        pool.put(hands.deal_failed(others, takers.difference(checkers.held)))
+
+    def _witnesses(self, stream: int) -> set[str]:
+        """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
+        health, update = self._pool.health, self._update
+        heard = set(self._pool.catalog.readers(stream, (*update.contributors, *update.nonfinite)))
+        present = heard - {*update.departed, *health.absent}
+        return present & health.proven or present.difference(health.unfit) or heard

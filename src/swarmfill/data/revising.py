@@ -1,0 +1,139 @@
+"""Brings a state's sources into line with a program's, at a run's start and at a restore."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+from msgspec.structs import replace
+
+from swarmfill.data import catalog, phases, sources
+from swarmfill.data.catalog import MOST_STREAMS, STREAM_SPACE, Catalog, Kept
+from swarmfill.data.phases import Phase
+from swarmfill.data.pool import BatchPool
+from swarmfill.data.sources import MOST_SOURCES, PLAIN, SOURCE_SPACE
+from swarmfill.data.spans import Span
+from swarmfill.data.supply import Supply
+from swarmfill.errors import ConfigError
+
+log = logging.getLogger(__name__)
+
+NO_SOURCES = {
+    "catalog": Catalog().to_text(),
+    "phases": [Phase(0, 0, (), (), ()).to_text()],
+}
+_SURELY_SOME = 32
+"""A batch that should keep so many samples has some: a weave is never that uneven."""
+
+
+def take_sources(state: dict[str, Any], settings: Mapping[str, Any]) -> set[int]:
+    """Each source goes on from where it was. Gives the slots whose dealt batches may be unfit."""
+    supply = Supply(state)
+    old, reached = supply.catalog, supply.reached()
+    new = _catalog(old, reached, settings)
+    added = range(len(old.audiences), len(new.audiences))
+    bases = [stream * STREAM_SPACE for stream in added]
+    state |= {
+        "catalog": new.to_text(),
+        "phases": [*state["phases"], *(Phase(at, at, (), (), ()).to_text() for at in bases)],
+        "lab_next": [*state["lab_next"], *bases],
+        "lab_open": [*state["lab_open"], *(None for _ in added)],
+    }
+    supply = Supply(state)
+    for stream, position in enumerate(supply.nexts):
+        slots = tuple(slot for slot, each in enumerate(new.sources) if each.stream == stream)
+        present = supply.present(stream)
+        is_alone = len(slots) == 1 and not new.sources[slots[0]].dropped
+        goes_on = is_alone and present.stop is None and present.slots == slots
+        firsts = tuple(reached.get(slot, 0) for slot in slots)
+        ended = Phase(position, position, slots, firsts, (0,) * len(slots))
+        supply.begin(stream, replace(present, stage=-1) if goes_on else ended)
+    supply.has_fresh(0)
+    state |= supply.saved()
+    pairs = enumerate(zip(old.sources, new.sources, strict=False))
+    return {slot for slot, (a, b) in pairs if b.dropped > a.dropped or a.stream != b.stream}
+
+
+def void(state: dict[str, Any], slots: Collection[int]) -> None:
+    """Takes those sources out of the unused batches that may no longer have them, and counts that.
+
+    No lease may be out.
+    """
+    kept, pool = catalog.from_text(state["catalog"]), BatchPool(state)
+    unused, before = pool.take_all(), pool.order
+    texts = []
+    for phase in map(phases.from_text, state["phases"]):
+        labs = kept.audiences[kept.stream_of(phase.start)]
+        unfit = {slot for slot in slots if not _may_read(labs, kept.sources[slot], kept)}
+        drawn = {slot for slot, count in zip(phase.slots, phase.counts, strict=True) if count}
+        texts.append(replace(phase, void=tuple(sorted({*phase.void, *unfit & drawn}))).to_text())
+    state |= {"phases": texts, "returned": [], "quarantine": [], "aside": []}
+    pool = BatchPool(state)
+    lost = sum(before.count(span) - pool.order.count(span) for span in unused)
+    pool.put(piece for span in unused for piece in not_empty(span, pool))
+    pool.note_passed_over(lost, "of sources that this run's workers may no longer read")
+    pool.commit()
+
+
+def _may_read(labs: tuple[str, ...], source: Kept, kept: Catalog) -> bool:
+    own = kept.audiences[source.stream]
+    return not source.dropped and (not own or (bool(labs) and {*labs} <= {*own}))
+
+
+def not_empty(span: Span, pool: BatchPool) -> Iterator[Span]:
+    if pool.order.count(span) >= min(_SURELY_SOME, span.size) * span.count:
+        yield span
+    elif pool.order.count(span):
+        empty = {at for at, each in enumerate(span.batches()) if not pool.order.count(each)}
+        yield from (piece for at, piece in span.isolated(empty) if at not in empty)
+
+
+def _catalog(old: Catalog, reached: Mapping[int, int], settings: Mapping[str, Any]) -> Catalog:
+    declared, audiences = sources.declared_in(settings), list(old.audiences)
+    known = {each.name: each for each in old.sources}
+    added = [name for name, each in declared.items() if each and name not in known]
+    found = []
+    for slot, source in enumerate([*old.sources, *(Kept(name, ()) for name in added)]):
+        position = reached.get(slot, 0)
+        if not (own := declared.get(source.name)):
+            if source.name not in declared and added and position and not source.dropped:
+                raise _may_be_renamed(source.name, added[0])
+            if not source.dropped:
+                log.warning("The source %r is dropped, after %d samples.", source.name, position)
+            found.append(replace(source, dropped=True))
+            continue
+        if position and own.length < source.length:
+            raise ConfigError(
+                f"Cannot restore: the source {source.name!r} has {own.length:,} samples, and the "
+                f"saved run's had {source.length:,}. Nothing was loaded. A source may only grow at "
+                f"its end. To replace it, pass {source.name!r}: None, and give this one a new name."
+            )
+        if old.sources and not source.editions:
+            log.warning("The source %r is new, and begins at its first epoch.", source.name)
+        elif position and own.length > source.length:
+            more = own.length - source.length
+            log.warning(
+                "The source %r has %d more samples, which join its epoch.", source.name, more
+            )
+        audiences += [own.labs] * (own.labs not in audiences)
+        editions = source.reordered(position, *catalog.order_of(own, settings)).editions
+        found.append(
+            Kept(source.name, editions, own.weights, own.epochs, audiences.index(own.labs))
+        )
+    is_too_long = len(found) > 1 and max(each.length for each in found) > SOURCE_SPACE
+    if is_too_long or len(found) > 4 * MOST_SOURCES or len(audiences) > MOST_STREAMS:
+        raise ConfigError(
+            f"In all its life, a run may have {4 * MOST_SOURCES:,} sources of up to "
+            f"{SOURCE_SPACE:,} samples, for {MOST_STREAMS} sets of labs. Nothing was loaded."
+        )
+    return Catalog(tuple(found), tuple(audiences))
+
+
+def _may_be_renamed(gone: str, added: str) -> ConfigError:
+    plain = " That is the name of a plain sampler's samples." * (gone == PLAIN)
+    return ConfigError(
+        f"Cannot restore: the saved run's source {gone!r} is missing here, and {added!r} is new."
+        f"{plain} Nothing was loaded. If it is the same data, keep its name, or its used samples "
+        f"would come again. To drop it, pass {gone!r}: None."
+    )

@@ -1,0 +1,118 @@
+"""How far a run has come through its sources. Each function reads a copy of a sampler's state."""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from swarmfill.data import balance, catalog
+from swarmfill.data.catalog import STREAM_SPACE, Catalog
+from swarmfill.data.supply import Supply
+
+
+class Progress(NamedTuple):
+    """One source's."""
+
+    samples: int
+    """How many have been handed out or skipped, in all its epochs."""
+    epochs: float
+    """The same, in epochs."""
+    weight: float
+    """The share of the samples that it is meant to have now. It is 0 once it is used up."""
+    share: float
+    """The share that it has lately had."""
+    behind: int
+    """About how many more it would have given by now, had it always had its weight."""
+    labs: tuple[str, ...]
+    workers: int | None
+    """How many workers may read it, if it belongs to some labs."""
+    is_open: bool
+    """The run cannot end without it."""
+
+
+def is_done(state: Mapping[str, Any]) -> bool:
+    supply = Supply(state)
+    return not (state["retrying"] or any(_is_open(state, supply, at) for at in supply.streams))
+
+
+def settled(state: Mapping[str, Any]) -> int:
+    """How many samples lie before each stream's first unused one."""
+    first, *others = _firsts(state)
+    return first + sum(each % STREAM_SPACE for each in others)
+
+
+def least_epoch(state: Mapping[str, Any]) -> int:
+    supply, reached = Supply(state), dict[int, int]()
+    for stream, position in enumerate(_firsts(state)):
+        reached |= (supply.order.phase(position) or supply.present(stream)).reached(position)
+    found = []
+    for slot, source in enumerate(supply.catalog.sources):
+        if not source.dropped and any(weight for _, weight in source.weights):
+            position, end = reached.get(slot, 0), source.end(state["epochs"])
+            found.append(source.epoch_at(position if end is None else min(position, end)).number)
+    return min(found)
+
+
+def total(state: Mapping[str, Any]) -> int | None:
+    """The run's samples. It is None if they do not end, or if that depends on the weights."""
+    kept = catalog.from_text(state["catalog"])
+    found, dropped = _ends(kept, state["epochs"])
+    if found is not None and dropped:
+        found += sum(map(Supply(state).reached().__getitem__, dropped))
+    return min(filter(None, [found, state["samples"]]), default=None)
+
+
+def progress(state: Mapping[str, Any]) -> dict[str, Progress]:
+    supply = Supply(state)
+    kept, count, reached = supply.catalog, supply.count_in_force, supply.reached()
+    weights = [supply.weight(stream) for stream in supply.streams]
+    tallies = balance.tallies(state["balance"], len(weights))
+    all_weights, recent = math.fsum(weights), math.fsum(each.recent for each in tallies)
+    found = {}
+    for slot, source in enumerate(kept.sources):
+        if source.dropped:
+            continue
+        position, end, tally = reached[slot], source.end(state["epochs"]), tallies[source.stream]
+        is_live = weights[source.stream] and (end is None or position < end)
+        weight = source.weight_at(count) if is_live else 0.0
+        within = weight and weight / weights[source.stream]
+        epoch, labs = source.epoch_at(position), kept.audiences[source.stream]
+        found[source.name] = Progress(
+            position,
+            epoch.number + (position - epoch.start) / epoch.edition.length,
+            weight and weight / all_weights,
+            within * tally.recent / recent if recent else weight and weight / all_weights,
+            round(within * tally.behind),
+            labs,
+            tally.readers if labs else None,
+            _is_open(state, supply, source.stream),
+        )
+    return found
+
+
+def _is_open(state: Mapping[str, Any], supply: Supply, stream: int) -> bool:
+    first = (state["open"], *state["lab_open"])[stream]
+    return supply.has_fresh(stream) or (first is not None and supply.order.exists(first))
+
+
+def _firsts(state: Mapping[str, Any]) -> list[int]:
+    pairs = zip(
+        (state["open"], *state["lab_open"]), (state["next"], *state["lab_next"]), strict=True
+    )
+    return [fresh if first is None else min(first, fresh) for first, fresh in pairs]
+
+
+@functools.lru_cache(16)
+def _ends(kept: Catalog, epochs: float | None) -> tuple[int | None, list[int]]:
+    """The samples of the sources that are to be used up, and the slots of the idle ones."""
+    found, idle = 0, []
+    for slot, source in enumerate(kept.sources):
+        if source.dropped or not any(weight for _, weight in source.weights):
+            idle.append(slot)
+        elif (end := source.end(epochs)) is None or not source.weights[-1][1]:
+            return None, []
+        else:
+            found += end
+    return found, idle

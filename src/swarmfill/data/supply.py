@@ -1,0 +1,176 @@
+"""The positions that were never handed out, and the phases that they are to have."""
+
+from __future__ import annotations
+
+import bisect
+import functools
+import math
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import xxhash
+from msgspec.structs import replace
+
+from swarmfill.data import phases
+from swarmfill.data.catalog import STREAM_SPACE
+from swarmfill.data.order import SampleOrder
+from swarmfill.data.phases import Phase
+from swarmfill.data.sources import stage_at
+from swarmfill.data.spans import Span
+
+_MOST_FILLING = 1 / 200
+"""A phase may grow by this share, to end on a whole batch."""
+
+
+def dealt_in(state: Mapping[str, Any]) -> int:
+    """How many samples have been handed out or skipped. Weights and the batch size go by this."""
+    return int(state["next"] + sum(each % STREAM_SPACE for each in state["lab_next"]))
+
+
+class Supply:
+    """Works on its own copy of a sampler's `state`. Its `order` knows the phases that it plans."""
+
+    def __init__(self, state: Mapping[str, Any], dropped: int = 0) -> None:
+        self._state = state = dict(state)
+        self.order = SampleOrder(state, dropped)
+        self.catalog = self.order.catalog
+        self.nexts: list[int] = [state["next"], *state["lab_next"]]
+        """By stream."""
+        self.streams = range(len(self.nexts))
+        self.has_new_phases = False
+        self._ends: list[int | None] = []
+        """Where the present phases end. It is empty until they have been looked at."""
+
+    @property
+    def dealt(self) -> int:
+        return dealt_in(self.saved())
+
+    @property
+    def batch_size(self) -> int:
+        ramp = self._state["ramp"]
+        return int(ramp[stage_at(ramp, self.dealt)][1] if ramp else self._state["batch_size"])
+
+    def saved(self) -> dict[str, Any]:
+        return {"next": self.nexts[0], "lab_next": self.nexts[1:], "phases": self._state["phases"]}
+
+    def has_fresh(self, stream: int) -> bool:
+        if not self._ends:
+            self._plan()
+        end, most = self._ends[stream], self._state["samples"]
+        return (end is None or self.nexts[stream] < end) and (not most or self.dealt < most)
+
+    def weight(self, stream: int) -> float:
+        """That of its sources together, or 0 if it has nothing fresh."""
+        return self.present(stream).weight if self.has_fresh(stream) else 0.0
+
+    def left_in_lap(self, stream: int) -> int:
+        if not self.has_fresh(stream):
+            return 0
+        position, most = self.nexts[stream], self._state["samples"]
+        stop = self.order.lap(position)[1]
+        left = min(stop, self._ends[stream] or stop) - position
+        return min(left, most - self.dealt) if most else left
+
+    def take(self, stream: int, count: int) -> Span:
+        """Up to so many batches. The stream must have some."""
+        size, left, dealt = self.batch_size, self.left_in_lap(stream), self.dealt
+        for changes in self.catalog.changes, [at for at, _ in self._state["ramp"]]:
+            if (coming := bisect.bisect(changes, dealt)) < len(changes):
+                count = min(count, -(-(changes[coming] - dealt) // size))
+        start = self.nexts[stream]
+        span = Span(start, size, min(count, left // size)) if left >= size else Span(start, left)
+        self.move(stream, span.stop)
+        return span
+
+    def move(self, stream: int, position: int) -> None:
+        self.nexts[stream], self._ends = position, []
+
+    def present(self, stream: int) -> Phase:
+        texts = self._state["phases"]
+        return phases.from_text(texts[phases.place_of(texts, self.nexts[stream])])
+
+    def reached(self) -> dict[int, int]:
+        """By slot, each source's first position that was never handed out."""
+        each = (self.present(stream).reached(self.nexts[stream]) for stream in self.streams)
+        return {slot: position for own in each for slot, position in own.items()}
+
+    @property
+    def count_in_force(self) -> int:
+        """The count of samples whose weights apply. See `_plan`."""
+        self.has_fresh(0)
+        return self.catalog.changes[self.present(0).stage]
+
+    def begin(self, stream: int, phase: Phase) -> None:
+        """Ends the stream's present phase where this one starts."""
+        texts, old = list(self._state["phases"]), self.present(stream)
+        at = phases.place_of(texts, old.start)
+        closed = [replace(old, stop=phase.start)] if old.start < phase.start else []
+        texts[at : at + 1] = [each.to_text() for each in (*closed, phase)]
+        self._state["phases"], self.has_new_phases, self._ends = texts, True, []
+
+    def keep_only(self, positions: Iterable[int]) -> None:
+        """Forgets each ended phase that has none of these positions."""
+        texts = self._state["phases"]
+        starts = [phases.from_text(text).start for text in texts]
+        used = {bisect.bisect(starts, each) - 1 for each in (*positions, *self.nexts)}
+        self._state["phases"] = [texts[at] for at in sorted(used)]
+
+    def _plan(self) -> None:
+        """If no source with a weight has samples left, the next change of weights comes early."""
+        changes = self.catalog.changes
+        planned = max(self.present(stream).stage for stream in self.streams)
+        due = max(bisect.bisect(changes, self.dealt) - 1, planned)
+        for stage in range(due, len(changes)):
+            ends = [self._end_under(stream, stage) for stream in self.streams]
+            if any(end is None or at < end for at, end in zip(self.nexts, ends, strict=True)):
+                break
+        self._ends = ends
+
+    def _end_under(self, stream: int, stage: int) -> int | None:
+        """Gives the stream a phase for those weights, unless it has one with samples left."""
+        old, position = self.present(stream), self.nexts[stream]
+        end = self.order.end(old)
+        if old.stage == stage and (end is None or position < end or not old.weight):
+            return end
+        new = self._planned(old, position, stage)
+        goes_on = (new.stop, new.counts) == (None, old.counts)
+        is_used_up = not new.weight and end is not None and position >= end
+        if old.stop is None and (goes_on or is_used_up):  # `apply` may yet raise its epochs.
+            new = replace(old, stage=stage, weight=new.weight or old.weight)
+        if new.to_text() != old.to_text():
+            self.begin(stream, new)
+        return self.order.end(new)
+
+    def _planned(self, old: Phase, position: int, stage: int) -> Phase:
+        reached, weights, rooms = old.reached(position), [], []
+        for slot, first in reached.items():
+            source = self.catalog.sources[slot]
+            stop, end = source.epoch_at(first).stop, source.end(self._state["epochs"])
+            rooms.append(room := max(min(stop, stop if end is None else end) - first, 0))
+            weights.append(source.weight_at(self.catalog.changes[stage]) if room else 0.0)
+        phase = functools.partial(Phase, weight=math.fsum(weights), stage=stage)
+        firsts = tuple(reached.values())
+        if (drawn := sum(map(bool, weights))) <= 1:
+            counts = tuple(int(each > 0) for each in weights)
+            return phase(position, None if drawn else position, old.slots, firsts, counts)
+        counts = _counts(weights, rooms, self.batch_size, position)
+        return phase(position, position + sum(counts), old.slots, firsts, counts)
+
+
+def _counts(weights: list[float], rooms: list[int], size: int, start: int) -> tuple[int, ...]:
+    """How many samples each source gives, until the first of them has no room left in its epoch.
+
+    The rounding varies with `start`, or a source with under half a sample would never give any.
+    """
+    scale = min(room / weight for room, weight in zip(rooms, weights, strict=True) if weight)
+    counts = []
+    for at, (room, weight) in enumerate(zip(rooms, weights, strict=True)):
+        dither = xxhash.xxh32_intdigest(f"{start} {at}".encode()) / (1 << 32)
+        exact = scale * weight
+        counts.append(room if weight and exact > room - 0.25 else math.floor(exact + dither))
+    spare = {at: rooms[at] - counts[at] for at, weight in enumerate(weights) if weight}
+    if (lack := -sum(counts) % size) <= min(_MOST_FILLING * sum(counts), sum(spare.values())):
+        for at in sorted(spare, key=weights.__getitem__, reverse=True):
+            counts[at] += (more := min(lack, spare[at]))
+            lack -= more
+    return tuple(counts)
