@@ -93,13 +93,14 @@ clean:
 .venv/triton: | .venv/.installed
 	$(BIN)/pip install -q --no-deps --no-compile --target $@ triton==3.6.0
 
-# torchtitan, with only what it imports. Where transformers can find `datasets`, it imports that too.
+# torchtitan and datatrove, with only what they import. Where transformers can find `datasets`, it
+# imports that too.
 .venv/titan: | .venv/.installed
 	$(BIN)/pip install -q --no-deps --no-compile --target $@ torchtitan==0.3.0 spmd_types==0.2.3 \
 		torch_checkpointing==0.1.2 torchdata==0.11.0 tyro==1.0.17 typeguard==4.8.0 einops==0.8.2 \
 		docstring_parser==0.18.0 tensorboard==2.22.0 absl-py==2.5.1 datasets==4.7.0 dill==0.4.1 \
 		multiprocess==0.70.19 pandas==3.1.2 pyarrow==27.0.0 python-dateutil==4.0.0 six==1.17.0 \
-		httpx==0.29.0 httpcore==1.0.9
+		httpx==0.29.0 httpcore==1.0.9 datatrove==0.10.1 loguru==0.8.0 humanize==4.17.0
 
 # A real S3 server, and rclone to compare with. Without a conda, the tests of buckets are skipped.
 CONDA := $(firstword $(foreach each,micromamba mamba conda,$(shell command -v $(each))))
