@@ -32,6 +32,7 @@ class Joining:
         self._life = life
         self._following = following
         self._verifying = verifying
+        self._is_entering = False
         self.moved: effects.Checked | None = None
         """What has vouched for the early copy that the state now holds."""
 
@@ -41,6 +42,7 @@ class Joining:
         trouble: Reload | None = None
         changed, tries, rival = False, 0, None
         life.enter(Phase.JOINING)
+        self._is_entering = not standby
         while tries < MAX_JOIN_PULLS:
             try:
                 moved, self.moved = self.moved, None
@@ -178,6 +180,11 @@ class Joining:
         is_proof = checked.applied and life.trained_step == life.step
         life.verification.matched(life.step, is_proof, audit=checked.logged)
         life.has_one_witness = checked.alone and len(witnesses) == 1 and not checked.logged
+        is_firm = not (life.has_one_witness or life.member or life.verification.disputes)
+        if life.is_joining and self._is_entering and is_firm and life.backlog <= 1:
+            # The witnesses have vouched for this state, so its seal is taken while the group votes.
+            yield effects.Tell(events.Applied(life.step))
+            yield effects.Tell(events.Admit())
         yield from self._verifying.accept_copy()
 
     def _require_going(self, answer: T) -> T:
