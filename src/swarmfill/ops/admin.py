@@ -183,11 +183,12 @@ class Admin:
 
     async def _with_relayed(self, own: wire.Reports, names: Sequence[str]) -> wire.Reports:
         members = view.members if (view := self._group.view) else {}
-        places = (members[name].address for name in names if name in members)
+        places = {members[name].address: name for name in names if name in members}
         question = wire.AskReports(), wire.Reports, wire.RELAY_S
-        answers, _ = await wire.ask_all(places, self._credentials, *question)
+        answers, errors = await wire.ask_all(places, self._credentials, *question)
         others = (report for each in answers.values() for report in (*each.deposited, each.own))
-        return wire.Reports(own.own, (*own.deposited, *others))
+        silent = (places[at] for at, error in errors.items() if isinstance(error, wire.TimedOut))
+        return wire.Reports(own.own, (*own.deposited, *others), tuple(silent))
 
     def _learners(self) -> list[tuple[str, str]]:
         return [(each.name, each.address) for each in self._look().learners]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
@@ -135,10 +135,11 @@ def _teams(members: Sequence[MemberStatus]) -> list[list[MemberStatus]]:
 
 
 async def _ask_team(team: Sequence[MemberStatus], credentials: Credentials) -> _Answers:
-    """The first asks the others. Whoever it brings no word of is asked directly."""
+    """The first asks the others. If it or they fail other than by silence, they are asked again."""
     question = AskReports(relayed=tuple(each.name for each in team[1:]))
-    found, _ = await _ask([team[0].address], credentials, question, _REPORT_S)
-    heard = {each.name for each in found}
+    answers, _ = await ask_all([team[0].address], credentials, question, Reports, _REPORT_S)
+    found = _reports_in(answers.values())
+    heard = {each.name for each in found}.union(*(each.silent for each in answers.values()))
     missing = [each.address for each in team if each.name not in heard]
     more, errors = await _ask(missing, credentials, AskReports(), _FURTHER_S)
     return found + more, errors
@@ -148,8 +149,11 @@ async def _ask(
     addresses: Sequence[str], credentials: Credentials, question: AskReports, patience_s: float
 ) -> _Answers:
     answers, errors = await ask_all(addresses, credentials, question, Reports, patience_s)
-    deposited = [report for each in answers.values() for report in each.deposited]
-    return deposited + [each.own for each in answers.values()], errors
+    return _reports_in(answers.values()), errors
+
+
+def _reports_in(answers: Collection[Reports]) -> list[Report]:
+    return [report for each in answers for report in each.deposited] + [x.own for x in answers]
 
 
 def overview(

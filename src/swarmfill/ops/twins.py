@@ -16,8 +16,8 @@ from swarmfill.ops.wire import AskStatus, Status, ask_all
 
 _LOOK_EVERY_S = 5.0
 _MOST_ASKED = 8
-_TURNS_WITHOUT_VIEW = 5
-"""One that has no view looks so rarely, since it may be one of a crowd that waits for a founder."""
+_JOINERS_TURNS = 5
+"""One that is still joining looks so rarely, since a whole crowd would ask the same member."""
 _LOOKS = 3
 """A predecessor may be told to stop only just after its successor has started."""
 
@@ -25,12 +25,14 @@ _LOOKS = 3
 async def watch(
     credentials: Credentials, status: Callable[[], Status | None], neighbors: Sequence[str]
 ) -> None:
-    looks = 0
+    looks, was_settled = 0, False
     for turn in itertools.count(1):
         await asyncio.sleep(_LOOK_EVERY_S)
         try:
             own = status()
-            is_due = own and (own.group.run or looks or not turn % _TURNS_WITHOUT_VIEW)
+            is_settled = bool(own and own.donor.holds_state)
+            is_due = (is_settled and was_settled) or looks or not turn % _JOINERS_TURNS
+            was_settled = is_settled
             address = await _elder_twin(credentials, own, neighbors) if own and is_due else None
         except (OSError, MemoryError):  # A passing shortage must not end the worker.
             address = None

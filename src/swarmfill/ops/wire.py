@@ -23,7 +23,7 @@ from swarmfill.transfer.serve.donor import DonorStatistics
 
 PATIENCE_S = 10.0
 _AT_ONCE = 64
-MAX_RELAYED, RELAY_S = 64, 0.8
+MAX_RELAYED, RELAY_S = 64, 0.7
 
 Place = tuple[str, str]
 """A worker's name and its own address. One that was moved may live on at its old address."""
@@ -54,6 +54,8 @@ class AskReports(Message, frozen=True):
 class Reports(Message, frozen=True):
     own: Report
     deposited: tuple[Report, ...] = ()
+    silent: tuple[str, ...] = ()
+    """The `relayed` that gave no sign in time."""
 
 
 class Ballot(msgspec.Struct, frozen=True):
@@ -266,6 +268,10 @@ class NoAnswer(SwarmfillError):
     """A worker could not be reached, or would not do what was asked."""
 
 
+class TimedOut(NoAnswer):
+    pass
+
+
 class NobodyListens(NoAnswer):
     """The host has refused the connection."""
 
@@ -303,7 +309,7 @@ async def ask(
     except SwarmfillError:
         raise
     except TimeoutError:
-        raise NoAnswer(f"{address} did not answer within {patience_s:g} s.") from None
+        raise TimedOut(f"{address} did not answer within {patience_s:g} s.") from None
     except ConnectionRefusedError:
         raise NobodyListens(f"No worker listens at {address}.") from None
     except OSError as error:

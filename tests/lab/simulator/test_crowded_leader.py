@@ -8,7 +8,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.node.machine import Node
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.network import Network
-from tests.lab.simulator.staging import group, take_steps, view
+from tests.lab.simulator.staging import group, listen, take_steps, view
 
 CROWD = 60
 
@@ -53,3 +53,24 @@ def test_a_crowd_knocks_at_a_voter_in_turn(world, monkeypatch):
     let_in(world)
     world.timeline.run(4)
     assert knocks.total() > CROWD - 9 and max(knocks.values()) < 0.7 * CROWD
+
+
+def test_newcomers_whose_first_link_to_the_leader_is_slow_do_not_dial_every_voter():
+    world = group("abc" * 4, source_bytes=1 << 30)
+    take_steps(world, 8)
+    leader, voters = view(world).proposer, {*view(world).voters}
+    donor = next(name for name in view(world).members if name not in voters)
+    world.cut(["new"], [leader])
+    said, joiner = listen(world), world.join(Host("new", "a"), [donor], standby=True)
+    world.timeline.run(5)
+    watched = joiner.sidecar.node.context.peers._watched
+    assert len(voters & {*watched}) < 4 and not said("Stalled")
+    world.timeline.run(5)
+    assert voters <= {*joiner.sidecar.node.context.peers._watched}
+
+
+def test_the_members_of_a_large_group_name_different_witnesses(world):
+    let_in(world)
+    take_steps(world, 4)
+    named = Counter(each.sidecar.node.addresses(own=False)[0] for each in world.live())
+    assert max(named.values()) < 5

@@ -23,6 +23,7 @@ from swarmfill.group.paxos.acceptor import LogReplica
 
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
+_IN_LINE_S = 8.0
 _ANY_SIZE = 1 << 32
 
 
@@ -221,7 +222,7 @@ class Heartbeats:
             names.append(replica.leader)
         if context.undialable and (exchange := replica.round.attempts.exchange):
             names += exchange.peers  # They cannot dial it to say where their stripes come from.
-        lost = upstream is None and replica.office is None
+        lost = upstream is None and not (replica.office or self._is_in_line(replica, follower))
         names += replica.warmer.edges
         names += bridges.asked_for(context)
         names += (far.bridge.name for far in context.bridged.values() if far.bridge)
@@ -244,6 +245,20 @@ class Heartbeats:
             [*addresses, *follower.suppliers, *filter(None, (follower.source, outcast))]
         )
         return lost
+
+    def _is_in_line(self, replica: LogReplica, follower: Follower) -> bool:
+        """Whether this newcomer's first link to the leader may only be behind a crowd's.
+
+        If each took that for a lost leader and dialled every voter, they would all be swamped.
+        """
+        context, peers = self._context, self._context.peers
+        source = peers.table.get(follower.source or "")
+        if context.attached or not source or not (peers.hears(source) and source.state.quorate):
+            return False
+        leader = context.peer(replica.leader)
+        waited_s = context.clock.now - (leader.watched_since or context.clock.now)
+        is_ranked = source.name in context.view.ranked and source.state.ballot[1] == replica.leader
+        return is_ranked and not (leader.name or leader.refused) and waited_s < _IN_LINE_S
 
     def _ask_neighbors(self) -> list[str]:
         return self._in_turn(self._neighbors.addresses(), _ASKED_NEIGHBORS)

@@ -28,6 +28,7 @@ from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.log.store import CAP_BYTES, Entry
 from swarmfill.group.lost_time import JoinCosts
 from swarmfill.group.members import change_log, seconds
+from swarmfill.group.members.directory import Directory
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
@@ -77,6 +78,7 @@ class Node:
         self._follower = Follower(context, (), large_bytes)
         self._delivery: Delivery | None = None
         self._last_view: View | None = None
+        self._directory: Directory | None = None
         self._callers: list[str] = []
         """Who was last heard from the run while this worker had no view."""
         self._aliases: dict[str, str] = {}
@@ -136,16 +138,20 @@ class Node:
         me, view = self.context.me, self.last_view
         if view is None:
             return []
-        others, unproven = [m for m in view.members.values() if m.name != me.name], {*view.unproven}
-        witnesses = view.witnesses(me.name if own else "")
+        if not own:
+            return list(dict.fromkeys((*self._callers, *self.directory(view).addresses)))
+        others, witnesses = [n for n in view.members if n != me.name], view.witnesses(me.name)
         undialable = {*view.undialable}.difference(witnesses)
         absent = self.view is None or self.context.absentees.issuperset(witnesses)
-        if not (own and witnesses and absent):
-            others = [each for each in others if each.name not in undialable]
-        order = sorted(
-            others, key=lambda m: (m.name in undialable, m.name in unproven, m.region != me.region)
-        )
-        return list(dict.fromkeys((*self._callers, *(each.address for each in order))))
+        if not (witnesses and absent):
+            others = [each for each in others if each not in undialable]
+        order = self.directory(view).in_order(others, undialable)
+        return list(dict.fromkeys((*self._callers, *order)))
+
+    def directory(self, view: View) -> Directory:
+        if not self._directory or self._directory.view is not view:
+            self._directory = Directory(view, self.context.me)
+        return self._directory
 
     def advertisers(self, address: str) -> set[str]:
         """The members and outcasts whose own address this is. Nobody else's answer counts there."""
