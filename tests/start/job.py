@@ -48,11 +48,13 @@ class Run:
 
 
 class Job:
+    holders = ""
+
     def __init__(self, folder, dice, is_closed=True):
         self.folder, self.dice, self.is_closed = folder, dice, is_closed
         self.restores_by_habit = set()
         self.loop, self.crashed, self.restarts = Loop(), [], []
-        self.names = "abcde"[: dice.randint(2, 5)]
+        self.names = "abcde"[: dice.randint(2, 5)] + self.holders
         skews_s = dice.choice([[0], [-20, 0, 20], [-90_000, 0, 7200]])
         self.machines = {name: Machine(name, dice.choice(skews_s)) for name in self.names}
         self.shares_notes, self.shares_file = dice.random() < 0.5, dice.random() < 0.5
@@ -134,13 +136,19 @@ class Job:
         if not run.is_live:
             return
         names = [each for each in names if each in run.members]
+        trainers = tuple(each for each in names if each not in self.holders)
+        if not trainers:
+            return
+        holders = tuple(each for each in names if each in self.holders)
         addresses = tuple(f"{each}:1" for each in names)
-        terms = (names[0],), 0, 8, (), Stage.ENDED, b"", len(names), addresses
-        end = Handover(*terms, tuple(names), tuple(names[1:]))
+        terms = trainers[:1], 0, 8, (), Stage.ENDED, b"", len(trainers), addresses
+        end = Handover(*terms, trainers, trainers[1:], holders[: len(holders) - 1 | 1])
         place = True, True, 0, len(names), len(names)
         standing = Standing(run.run, run.step, "mean", *place, handover=end, descent=run.descent)
         run.has_stopped = True
-        fates = self.dice.choices(["saves", "no copy", "no note", "stays"], [9, 1, 1, 1], k=5)
+        fates = self.dice.choices(
+            ["saves", "no copy", "no note", "stays"], [9, 1, 1, 1], k=5 + len(self.holders)
+        )
         for name, fate in zip(names, fates, strict=False):
             folder = self.notes(name)
             if fate in ("saves", "no copy") and name in run.members:
@@ -151,7 +159,7 @@ class Job:
                         self.config(name),
                         name,
                         saver,
-                        standing,
+                        msgspec.structs.replace(standing, rank=None if name in holders else 0),
                         bool,
                         lambda _: contextlib.nullcontext(bool),
                         False,
@@ -263,6 +271,8 @@ class Job:
         def join(config, start):
             linger()
             if not (self.live and {*self.live.members} - self.machines[name].cut_off):
+                if self.holders:
+                    start.on_no_run()
                 raise swarmfill.JoinRefused("there is no run")
             self._enter(name, self.live)
 
@@ -274,8 +284,12 @@ class Job:
         elif name in self.restores_by_habit:
             self.restores_by_habit.remove(name)
             step = restore(self.file(name))
-        elif name == "a" and not self.is_closed and notes.read_final(self.notes(name)):
+        elif (
+            name == "a"
+            and not (self.is_closed or self.holders)
+            and notes.read_final(self.notes(name))
+        ):
             step = 0  # Its script calls `found` at every start, and counts on the note.
         linger()
         means = Means(restarting.own_port, None, restore, held_at)
-        calls.enter(config, calls.Ways(means, join, found, step))
+        calls.enter(config, calls.Ways(means, join, name not in self.holders and found, step))

@@ -17,7 +17,7 @@ from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import trust, wire
-from swarmfill.start import calls, runner, take_over, threads
+from swarmfill.start import calls, copies, runner, take_over, threads
 from swarmfill.worker import restarting
 from swarmfill.worker.saving import saver
 
@@ -27,6 +27,10 @@ _machine = contextvars.ContextVar("machine")
 
 class Killed(BaseException):
     pass
+
+
+class WholeCopy(wire.Message, frozen=True):
+    data: bytes
 
 
 class Loop(asyncio.SelectorEventLoop):
@@ -211,6 +215,16 @@ def install(patch, loop, machines, dice):
 
         yield SimpleNamespace(handle=handle, start=bool, close=handle)
 
+    async def fetch(address, credentials, run, size, file):
+        await asyncio.sleep(30 * dice.random() ** 3)
+        answer = await ask(address, credentials, wire.AskCopy(run, 0), wire.Message)
+        if not isinstance(answer, WholeCopy):
+            raise wire.NoAnswer(address)
+        os.write(file.fileno(), answer.data)
+
+    async def serve_copy(link, request, path):
+        link.send(WholeCopy(path.read_bytes()))
+
     async def in_background(work):
         await delay()
         return work()
@@ -237,6 +251,8 @@ def install(patch, loop, machines, dice):
         patch.setattr(module, "time", clock)
     patch.setattr(runner, "secrets", SimpleNamespace(randbits=dice.getrandbits))
     patch.setattr(wire, "ask", ask)
+    patch.setattr(copies, "fetch", fetch)
+    patch.setattr(copies, "serve", serve_copy)
     patch.setattr(trust, "exchange", lambda *_: delay())
     patch.setattr(restarting, "own_port", own_port)
     patch.setattr(threads, "run", wait_for)

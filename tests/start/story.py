@@ -29,7 +29,7 @@ def seeds(default):
     return range(*map(int, os.environ.get("SEQUENCE_SEEDS", default).split(":")))
 
 
-def play(folder, said, seed, is_closed=True, script=(), crashes=None):
+def play(folder, said, seed, is_closed=True, script=(), crashes=None, kind=None):
     """Raises `AssertionError` if a rule is broken. `crashes()` is asked around each write.
 
     With no `script`, the events are drawn at random.
@@ -43,7 +43,7 @@ def play(folder, said, seed, is_closed=True, script=(), crashes=None):
 
     folder.mkdir(parents=True, exist_ok=True)
     said.clear()
-    story = Story(folder, random.Random(seed), is_closed)
+    story = (kind or Story)(folder, random.Random(seed), is_closed)
     story.said, story.crashes = said, crashes
     with pytest.MonkeyPatch.context() as patch:
         stage.install(patch, story.loop, story.machines, story.dice)
@@ -54,11 +54,12 @@ def play(folder, said, seed, is_closed=True, script=(), crashes=None):
     return story
 
 
-def crash_at_each_write(folder, said, seed, is_closed, script):
+def crash_at_each_write(folder, said, seed, is_closed, script, kind=None):
     """Plays it once for a crash before each write, and once for one after it."""
     for point in itertools.count():
         is_due = (each == point for each in itertools.count())
-        if not play(folder / f"{point}", said, seed, is_closed, script, is_due.__next__).crashed:
+        terms = seed, is_closed, script, is_due.__next__, kind
+        if not play(folder / f"{point}", said, *terms).crashed:
             break
     assert point > 10
 
@@ -289,7 +290,8 @@ class Story(Job):
 
     async def _restores_by_hand(self, state):
         await self.stops_all()
-        (file := self.file(name := self.dice.choice(self.names))).write_bytes(state)
+        name = self.dice.choice([each for each in self.names if each not in self.holders])
+        (file := self.file(name)).write_bytes(state)
         self.told_to_found, self.goes_back_to = {name}, checkpoint.read(file, "judge")[0].step
         await self.starts([name, *self.names])
 

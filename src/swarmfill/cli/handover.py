@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import click
 
@@ -23,12 +23,17 @@ from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)
 _LAST_STEP_S = 900.0
+_MOST_SHOWN = 5
 _UNCHECKED = "Not reached, so their folders were not checked"
 
 
 @click.command()
 @talks_to_group
-@click.option("--founder", metavar="NAME", help="Who starts the next run.  [default: the oldest]")
+@click.option(
+    "--founder",
+    metavar="NAME",
+    help="Who starts the next run, by the trainers' votes even if there are holders.",
+)
 @click.option(
     "--drain",
     "drain_s",
@@ -67,6 +72,7 @@ def handover(
 
     Every worker saves its copy in its handover_folder, and exits. When the programs start again,
     they go on from those copies by themselves. Install the change on every machine first.
+    If stable holders save too, the trainers may come back as new machines with empty disks.
     """
     credentials = Credentials.load(config.credentials).require(Act.ORDER)
     Preferences(dict(prefer))
@@ -74,10 +80,14 @@ def handover(
     group = _live_group(found)
     trainers = [each for each in group.members if each.rank is not None]
     reached = {each.name: at for at, each in found.items() if each.group.run == group.run}
-    asked = [reached[each.name] for each in trainers if each.name in reached]
-    # Holders and standbys need not save, but those that will must be counted on a shared volume.
+    saving = {name for name, at in reached.items() if found[at].has_folder}
+    holders = () if founder else _holders(group, saving)
+    needed = (x.name for x in trainers if x.name in (saving if holders else reached))
+    asked = [reached[name] for name in (*needed, *holders)]
+    # The rest need not save, but those that will must be counted on a shared volume.
     _require_room([*reached.values()], asked, credentials, wire.HandOver(group.run))
     fit = [each.name for each in trainers if each.name in reached and not each.undialable]
+    fit.sort(key=lambda name: name not in saving)
     if not fit or founder not in (None, *fit):
         who = f"{founder} is not a" if founder else "There is no"
         raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")
@@ -88,12 +98,20 @@ def handover(
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
     click.echo("Draining. The handover goes on even if this command is stopped.")
-    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s, prefer))
+    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s, prefer, holders=holders))
     end = asyncio.run(_await_end([reached[name] for name in founders], credentials, request))
     click.echo(f"Run {group.run[:16]} has ended at step {end.step}.")
-    click.echo(
-        f"Each worker now saves and exits. Start them again, and {end.founder} founds the next."
-    )
+    then = f"Start them again, and {end.founder} founds the next."
+    if end.holders:
+        then = f"Start most of {', '.join(end.holders)} again, and trainers, even with empty disks."
+    click.echo(f"Each worker now saves and exits. {then}")
+
+
+def _holders(group: GroupStatus, saving: Collection[str]) -> tuple[str, ...]:
+    """Those that can carry the run, the voters first, since those are on separate machines."""
+    stable = (x for x in group.members if x.stable and x.rank is None and x.name in saving)
+    fit = (each for each in stable if not (each.undialable or each.lagging))
+    return tuple(each.name for each in sorted(fit, key=lambda x: not x.voter))[:MAX_NAMED]
 
 
 def _require_room(
@@ -111,7 +129,8 @@ def _require_room(
     if refusals := [str(errors[at]) for at in failed]:
         if check.enlists:
             asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(check.run), wire.Status))
-        raise SwarmfillError(f"{' '.join(refusals)} Nothing was changed.")
+        more = f" So did {len(refusals) - _MOST_SHOWN} more." * (len(refusals) > _MOST_SHOWN)
+        raise SwarmfillError(f"{' '.join(refusals[:_MOST_SHOWN])}{more} Nothing was changed.")
 
 
 def _live_group(found: Mapping[str, wire.Status]) -> GroupStatus:

@@ -56,7 +56,7 @@ OBSERVING: dict[bytes, dict[str, _Fields]] = {
     b"S": {
         "AskStatus": (),
         "AskReports": ("deposit", "saved_run"),
-        "AskEmpty": ("backs", "ballot", "claims", "founds"),
+        "AskEmpty": ("backs", "ballot", "claims", "founds", "offers"),
         "Share": ("spread",),
     },
 }

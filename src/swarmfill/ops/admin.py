@@ -129,6 +129,7 @@ class Admin:
             report=self._report(group),
             address=self._address,
             is_leaving=trainer.is_leaving,
+            has_folder=bool(notes.folder_of(self._config, self._credentials.name)),
         )
 
     def _as_newcomer(self) -> wire.Status | None:
@@ -228,7 +229,7 @@ class Admin:
             self._group.submit(request.terms)
         while (view := self._group.view) and view.run.hex() == request.run:
             if view.handover and view.stage is Stage.ENDED:
-                return wire.Ended(view.step, view.handover.founders[0])
+                return wire.Ended(view.step, view.handover.founders[0], view.handover.holders)
             await self._group.has_news.wait()
             self._group.has_news.clear()
         return wire.Refused("it is no longer in that run.")

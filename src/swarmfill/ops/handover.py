@@ -22,6 +22,7 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.name_rules import is_instance
 from swarmfill.ops import looking, wire
 from swarmfill.start import notes
 
@@ -36,7 +37,11 @@ def prepare(config: Config, name: str, view: View, enlists: bool) -> None:
     Each check makes the worker's folder, so a second one counts all that share the volume.
     """
     if (folder := notes.folder_of(config, name)) is None:
-        raise SwarmfillError(f"{name} has no handover_folder in its settings.")
+        lack = "is an instance of a pool" if is_instance(name) else "has no handover_folder"
+        raise SwarmfillError(
+            f"{name} {lack}, so it keeps no copy. That needs a stable holder or standby that has "
+            "a handover_folder, and no --founder."
+        )
     try:
         folder.mkdir(parents=True, exist_ok=True)
         for draft in () if view.handover else folder.glob("????????-step-*.partial*"):

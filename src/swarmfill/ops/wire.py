@@ -22,6 +22,7 @@ from swarmfill.start.notes import Note
 from swarmfill.transfer.serve.donor import DonorStatistics
 
 PATIENCE_S = 10.0
+PIECE_BYTES = 4 << 20
 _AT_ONCE = 64
 MAX_RELAYED, RELAY_S = 64, 0.7
 
@@ -78,6 +79,38 @@ class Candidate(Message, frozen=True):
     """Empty if it takes no votes, and only tells what it knows."""
     term: Count
     ballot: Ballot | None = None
+    nominee: Text = ""
+    """From a holder that carries the run: the trainer that is to fetch the copy, and then to found.
+    A trainer that offers to do so answers with no `run`, and itself."""
+    copy_bytes: Count = 0
+    told: Text = ""
+    """Who has lately said that a person has told it to found."""
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """A trainer that has no note offers to found the run that follows this one."""
+
+    run: Text
+    start: int
+    """Drawn at random for this start of its process."""
+    address: Text
+    """Where its run would be."""
+    is_ready: bool = False
+    """It has restored the copy, and asks for the vote."""
+
+    def candidacy(self, name: str) -> str:
+        return f"{name}#{self.start:x}"
+
+
+class AskCopy(Message, frozen=True):
+    """Asks a holder for a piece of the copy that it saved when `run` ended. More may follow."""
+
+    run: Text
+    start: Count
+
+
+class Piece(Message, frozen=True):
+    """Its payload answers an `AskCopy`."""
 
 
 class AskEmpty(Message, frozen=True):
@@ -90,6 +123,7 @@ class AskEmpty(Message, frozen=True):
     """As the asker's own `Empty` has it."""
     founds: bool = False
     """The asker is about to found from a state that a person has chosen."""
+    offers: Offer | None = None
 
 
 class Flaws(msgspec.Struct, frozen=True):
@@ -185,6 +219,7 @@ class HandOver(Message, frozen=True):
 class Ended(Message, frozen=True):
     step: int
     founder: str
+    holders: tuple[str, ...] = ()
 
 
 class Share(Message, frozen=True):
@@ -236,6 +271,8 @@ class Status(Message, frozen=True):
     """By which the group knows it."""
     is_leaving: bool = False
     """It has been told to stop, and may still be saving."""
+    has_folder: bool = True
+    """It would keep its copy in a handover."""
 
 
 class Shared(Message, frozen=True):
@@ -256,7 +293,7 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | AskEmpty | AskReports | Reserve | Recover | Move | HandOver | Share
+Request = AskStatus | AskEmpty | AskCopy | AskReports | Reserve | Recover | Move | HandOver | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     Status | Empty | Candidate | Reports | Ended | Shared | Refused

@@ -26,6 +26,7 @@ from swarmfill.state.layout import Capture, Description
 from swarmfill.transfer import Puller
 from swarmfill.updates.results import JoinReport, Update
 from swarmfill.worker.engine import Engine
+from swarmfill.worker.joining.preparation import own_port
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +47,7 @@ class Holder:
         if Credentials.load(config.credentials).role is Role.OBSERVER:
             config = dataclasses.replace(config, stable=False, handover_folder=None)
         copies: list[Location] = []
-        means = Means(restore=lambda path, _: copies.append(path))
+        means = Means(own_port, restore=lambda path, _: copies.append(path))
         calls.enter(config, calls.Ways(means, functools.partial(self._enter, copies)))
         self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
         self._thread.start()

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.descent import Dated, Descent, choosing
@@ -28,6 +29,8 @@ class Start:
     """What the program gives up by such a choice."""
     only_holds: bool = False
     """It has no trainer."""
+    on_no_run: Callable[[], None] = lambda: None
+    """For a join to call whenever no neighbor was in a run. It raises to take the start back."""
 
     def descent_from(self, ancestor: Ancestor | None) -> Descent:
         if not ancestor:
@@ -68,6 +71,14 @@ class Vote(Asking):
 
 
 @dataclass(frozen=True, kw_only=True)
+class Canvass(Asking):
+    """Ask the holders that carry a run, and offer to these of them to found the next."""
+
+    offers_to: tuple[str, ...] = ()
+    is_ready: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
 class Wait(Asking):
     """Answer on the worker's port that no state is held here, and ask the closed list."""
 
@@ -84,6 +95,16 @@ class Claim(Wait):
     """Those that led to the choice."""
 
 
+class Source(NamedTuple):
+    """A holder's copy."""
+
+    name: str
+    address: str
+    size_bytes: int
+    nominators: tuple[str, ...]
+    """The offer is repeated to these meanwhile."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Load(_Action):
     """Restore a saved state into the program's."""
@@ -93,6 +114,8 @@ class Load(_Action):
     terms: Note
     choice: Decision | None = None
     """If the closed list has chosen that state."""
+    source: Source | None = None
+    """It is fetched first, and takes the place of `file`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -122,14 +145,14 @@ class Refuse(_Action):
     error: Exception
 
 
-Action = Join | Vote | Claim | Found | Wait | Refuse | Look | Load
+Action = Join | Vote | Canvass | Claim | Found | Wait | Refuse | Look | Load
 
 
 @dataclass(frozen=True, kw_only=True)
 class Right:
     """A rule's finding that this machine may found. Only `rules.decide` makes a `Found` of it."""
 
-    look: Look | Vote | None
+    look: Look | Vote | Canvass | None
     """What must first show that no run has begun. None if nothing is known of any run."""
     descent: Descent | None = None
     terms: Note | None = None

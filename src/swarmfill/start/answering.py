@@ -2,24 +2,29 @@
 
 from __future__ import annotations
 
+from msgspec.structs import replace
+
 from swarmfill.ops import wire
 from swarmfill.start import by_list
-from swarmfill.start.actions import Vote, Wait
+from swarmfill.start.actions import Canvass, Vote, Wait
 from swarmfill.start.facts import Facts
-from swarmfill.start.voting import Voter
+from swarmfill.start.voting import YIELD_S, Voter
 
 
 def listens(facts: Facts) -> bool:
-    """A founder listens for votes. One with no copy may be the founder, and must pass that on."""
+    """A founder listens for votes. One with no copy may be the founder, and must pass that on.
+
+    A holder that carries the run listens for trainers that have no note.
+    """
     if isinstance(facts.doing, Vote) and (voter := facts.voter):
-        return facts.call.can_found and (voter.stands or not voter.has_copy)
-    return isinstance(facts.doing, Wait)
+        return voter.note.carries or (facts.call.can_found and (voter.stands or not voter.has_copy))
+    return isinstance(facts.doing, Wait | Canvass)
 
 
 def promised(facts: Facts, voter: Voter, request: wire.AskEmpty, asker: str) -> Voter:
     """Whoever yields to a claim must not go on to elect a founder as well."""
     is_listed = isinstance(facts.doing, Wait)
-    if is_listed and facts.storage.trouble:
+    if isinstance(facts.doing, Canvass) or (is_listed and facts.storage.trouble):
         return voter
     voter = voter.asked(request, asker, facts.now_s, facts.wall_s)
     return voter.having(voter.note.closed()) if is_listed and request.claims else voter
@@ -29,8 +34,11 @@ def answer(facts: Facts, request: wire.Request) -> wire.Message:
     """For facts that hold what was `promised`."""
     voter, trouble, reason = facts.voter, facts.storage.trouble, facts.doing and facts.doing.reason
     is_question = isinstance(request, wire.AskEmpty)
+    if isinstance(facts.doing, Canvass):
+        own = wire.Candidate("", "", 0, nominee=facts.candidacy)
+        return own if is_question else wire.Refused("it waits for the run after a handover.")
     if isinstance(facts.doing, Vote) and voter:
-        return voter.candidate if is_question else wire.Refused(f"{reason}.")
+        return _in_vote(facts, voter) if is_question else wire.Refused(f"{reason}.")
     if trouble or not is_question:
         reason = trouble or reason or "it has just started"
         return wire.Refused(f"it holds no state, and waits: {reason}.")
@@ -40,3 +48,22 @@ def answer(facts: Facts, request: wire.Request) -> wire.Message:
         if voter.stands and voter.is_forced(facts.wall_s) and not facts.objection:
             return wire.Refused("it is about to found.")  # No claim would stop it.
     return by_list.own_answer(facts)
+
+
+def must_knock(facts: Facts, offer: wire.Offer, asker: str) -> bool:
+    """Nobody could join a founder that cannot be dialled, so a new nominee must answer first."""
+    voter = facts.voter
+    is_new = voter and voter.nominee_at(facts.now_s) != offer.candidacy(asker)
+    return bool(voter and is_new and voter.would_take(offer, asker, facts.now_s))
+
+
+def gives_copy(facts: Facts, request: wire.AskCopy) -> bool:
+    return bool(facts.note and facts.note.carries and facts.note.run == request.run)
+
+
+def _in_vote(facts: Facts, voter: Voter) -> wire.Candidate:
+    if not voter.note.carries:
+        return voter.candidate
+    told = voter.told if facts.now_s < voter.told_at_s + YIELD_S else ""
+    nominee = voter.nominee_at(facts.now_s)
+    return replace(voter.candidate, nominee=nominee, copy_bytes=facts.copy_bytes, told=told)

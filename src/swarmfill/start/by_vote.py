@@ -1,4 +1,6 @@
-"""After a handover, a worker may found if a majority of the old run's workers has voted for it.
+"""After a handover, a worker may found if a majority of the old run's electors has voted for it.
+
+Those are its trainers, or else its holders, who may also vote for a trainer of `by_holders.py`.
 
 It is safe because no worker votes twice, which `voting.py` sees to. See journal/handover.md.
 """
@@ -9,14 +11,13 @@ from swarmfill.descent import are_related, continuing, gives_up
 from swarmfill.errors import NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops import looking, wire
+from swarmfill.start import by_holders
 from swarmfill.start.actions import Refuse, Right, Vote
 from swarmfill.start.facts import Facts
 from swarmfill.start.notes import Note
-from swarmfill.start.voting import Voter
+from swarmfill.start.voting import YIELD_S, Voter
 
 _PAUSE_S, _QUIET_S = 0.2, 30.0
-_YIELD_S = 15.0
-"""A machine that a person has told to found repeats that well within this time, while it lives."""
 
 
 def continues(group: GroupStatus, note: Note) -> bool:
@@ -53,7 +54,7 @@ def decide(facts: Facts, voter: Voter) -> Vote | Right | Refuse:
     note, has_won = voter.note, voter.has_won(facts.wall_s)
     # A job's machines start together, and a late one may bring a person's choice.
     early_until = facts.since_s + note.wait_s * facts.call.is_closed
-    yields_until = voter.told_at_s + _YIELD_S
+    yields_until = voter.told_at_s + YIELD_S
     obstacle = facts.objection or _rival(facts, voter)
     if facts.now_s < yields_until:
         obstacle = f"{voter.told} has been told to found, and is about to"
@@ -65,7 +66,7 @@ def decide(facts: Facts, voter: Voter) -> Vote | Right | Refuse:
     reason = obstacle or _refusal(facts.answers) + _reason(voter)
     is_news = obstacle or facts.now_s - facts.since_s > _QUIET_S
     warning = f"Still waiting: {reason}." if is_news else ""
-    if facts.now_s >= max(early_until, yields_until) + facts.wait_s:
+    if facts.now_s >= max(early_until, yields_until, voter.nominated_at_s) + facts.wait_s:
         return Refuse(error=NoRunFound(reason), warning=warning)
     return Vote(pause_s=_PAUSE_S, is_last=has_won, reason=_reason(voter), warning=warning)
 
@@ -120,6 +121,11 @@ def _refusal(answers: looking.Answers) -> str:
 
 def _reason(voter: Voter) -> str:
     note = voter.note
+    if note.carries and not note.is_open:
+        return (
+            "the run has gone on since the handover, and none of its members answers. If all of "
+            f"them have stopped, restore its checkpoint. If it has none, {by_holders.RESTORE}"
+        )
     if not note.is_open:
         return (
             "the run has gone on since the handover, and none of its members answers. If all "
@@ -131,9 +137,17 @@ def _reason(voter: Voter) -> str:
             "this worker missed the end of a handover, and nobody who saved it answers. Start "
             "the others. If all were lost before they had saved, restore a checkpoint"
         )
-    if voter.stands:
+    if note.carries and "#" in note.voted_for:
         return (
-            f"{voter.votes_missing} more of the old run's workers must come back before "
+            f"this holder has voted for {note.voted_for.partition('#')[0]}, and no run of that "
+            f"answers. If no trainer can get {note.quorum} votes any more, {by_holders.RESTORE}"
+        )
+    if note.carries:
+        return "no trainer has founded the next run yet. Start one, even with an empty disk"
+    if voter.stands:
+        electors = "holders" if note.is_carried else "workers"
+        return (
+            f"{voter.votes_missing} more of the old run's {electors} must come back before "
             "this one founds the next. If they, or another founder that they voted for, are "
             "gone for good, use `swarmfill take-over --force`"
         )

@@ -18,7 +18,7 @@ from swarmfill.start import notes, threads
 from swarmfill.start.actions import Found, Join, Start
 from swarmfill.start.facts import Asks, Call, Misfit
 from swarmfill.start.notes import Note
-from swarmfill.start.runner import Listen, Means, Runner
+from swarmfill.start.runner import Carried, Listen, Means, Runner
 
 
 class Ways(NamedTuple):
@@ -74,16 +74,23 @@ def enter(config: Config, ways: Ways) -> Any:
     """The worker or the standby."""
     declared = _declared.pop(_key(config), _Declared())
     try:
-        call = declared.call._replace(step=ways.founds_at, can_found=bool(ways.found))
+        is_spare = bool(ways.standby and not config.wanted_size)
+        call = declared.call._replace(
+            step=ways.founds_at, can_found=bool(ways.found), is_spare=is_spare
+        )
         runner = Runner(config, call, ways.means._replace(checkpoint=declared.checkpoint))
-        if isinstance(action := runner.settle(), Found):
-            return _found(config, ways, runner, action)
-        try:
-            return _join(config, ways, runner, action)
-        except (LayoutMismatch, OtherRelease) as error:
-            again = runner.settle(Misfit(action, error))
-        assert isinstance(again, Join)
-        return _join(config, ways, runner, again)
+        action, misfit = runner.settle(), None
+        while isinstance(action, Join):
+            try:
+                return _join(config, ways, runner, action)
+            except Carried:
+                misfit = None
+            except (LayoutMismatch, OtherRelease) as error:
+                if misfit:
+                    raise
+                misfit = Misfit(action, error)
+            action = runner.settle(misfit)
+        return _found(config, ways, runner, action)
     finally:
         declared.end()
 
@@ -114,7 +121,7 @@ def _join(config: Config, ways: Ways, runner: Runner, action: Join) -> Any:
         reuses, neighbors = action.reuses or config.reuse_state, config.neighbors or [*members]
         config = dataclasses.replace(config, reuse_state=reuses, neighbors=neighbors)
     way = ways.standby if ways.standby and not action.trained else ways.join
-    entered = way(config, action.start)
+    entered = way(config, dataclasses.replace(action.start, on_no_run=runner.look_for_holders))
     if action.spends:
         runner.note_joined()
     return _Promoted(entered) if ways.standby and action.trained else entered

@@ -40,6 +40,8 @@ class Call(NamedTuple):
     """A person has told this worker to found."""
     seen: Sequence[Dated] = ()
     """What that person gives up."""
+    is_spare: bool = False
+    """It is a standby that trains only if its program promotes it."""
 
 
 class Sight(NamedTuple):
@@ -101,10 +103,18 @@ class Facts:
     folder: str = ""
     copied_at_s: float = 0.0
     """When this worker saved its copy in that folder."""
+    copy_bytes: int = 0
     first_force: Force | None = None
     """The note's, when this call began."""
     shared: Sequence[Note] = ()
     """The notes beside that folder. They are read only if its own is forced or provisional."""
+
+    carried: Note | None = None
+    """A holder's note, if this trainer found no run to join, and heard of that handover."""
+    offer: wire.Offer | None = None
+    offered_at_s: float = 0.0
+    failures: tuple[str, ...] = ()
+    """A holder's name for each time that its copy was damaged, or did not arrive."""
 
     doing: Asking | None = None
     sight: Sight | None = None
@@ -117,6 +127,14 @@ class Facts:
     @property
     def note(self) -> Note | None:
         return self.voter.note if self.voter else None
+
+    @property
+    def candidacy(self) -> str:
+        return self.offer.candidacy(self.name) if self.offer else ""
+
+    @property
+    def may_offer(self) -> bool:
+        return self.call.can_found and not self.call.is_spare
 
     @property
     def entered(self) -> Origin | None:

@@ -77,7 +77,8 @@ class Note(msgspec.Struct, frozen=True):
     """Each change of the founder raises it."""
     forced: bool = False
     voted_for: str = ""
-    """It never changes, since that founder may have used the vote."""
+    """It never changes, since that founder may have used the vote. A trainer that has no note is
+    named with a label for one start of its process."""
     used: bool = False
     """Some run has gone on, so the vote is over, even if a `force` makes the note pending again."""
     force: Force | None = None
@@ -91,6 +92,8 @@ class Note(msgspec.Struct, frozen=True):
     id, this one's stands in."""
     founds: bool = True
     """Its program had called `found`, and may do so at every start."""
+    is_carried: bool = False
+    """The `electors` are holders, so the run can go on if every trainer loses its disk."""
 
     def __post_init__(self) -> None:
         bytes.fromhex(self.run)
@@ -109,6 +112,15 @@ class Note(msgspec.Struct, frozen=True):
         """All that a person gives up who chooses another state."""
         forced = self.force and Origin(self.origin.run, self.force.descent)
         return [each for each in (self.origin, self.mark, self.latest, forced) if each]
+
+    @property
+    def quorum(self) -> int:
+        return len(self.electors) // 2 + 1 if self.is_carried else (self.size + 1) // 2
+
+    @property
+    def carries(self) -> bool:
+        """This worker is one of those holders."""
+        return self.is_carried and self.votes
 
     @property
     def is_provisional(self) -> bool:

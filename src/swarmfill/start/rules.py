@@ -1,8 +1,9 @@
 """Decides whether a starting machine joins, founds or waits, whatever its program has called.
 
-A right to found comes from one of four sources: the program's call, a person's word, a majority's
-votes after a handover, or a closed list. Each goes through `_found`, which first has the machine
-look for a live run, and then uses up its note. See journal/one-decider-for-starts.md.
+A right to found comes from one of five sources: the program's call, a person's word, a majority's
+votes for a handover's founder or for a trainer with no note, or a closed list. Each goes through
+`_found`, which first has the machine look for a live run, and then uses up its note. See
+journal/one-decider-for-starts.md.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from swarmfill.descent import Descent, Origin, are_related, line_of
 from swarmfill.errors import ConfigError, NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops import looking, wire
-from swarmfill.start import by_list, by_vote
+from swarmfill.start import by_holders, by_list, by_vote
 from swarmfill.start.actions import (
     Action,
     Claim,
@@ -62,7 +63,7 @@ def wants(facts: Facts, group: GroupStatus) -> bool:
         return by_vote.wants(facts, facts.voter, group)
     if not looking.can_be_joined(group) or (isinstance(doing, Look) and not doing.joins):
         return False
-    if facts.misfit:
+    if facts.misfit or facts.carried:
         return not group.handover
     if isinstance(doing, Wait) or facts.call.asks is Asks.SHOULD_FOUND or _is_asked(facts):
         return True
@@ -74,6 +75,9 @@ def wants(facts: Facts, group: GroupStatus) -> bool:
 
 def _by_rule(facts: Facts) -> Action | Right:
     call, doing, loaded, voter = facts.call, facts.doing, facts.loaded, facts.voter
+    if facts.carried:
+        members = _members(facts)
+        return _join(facts, members) if members else by_holders.decide(facts, facts.carried)
     if facts.misfit:
         return _await_next_run(facts, facts.misfit)
     if isinstance(doing, Wait):
@@ -132,7 +136,7 @@ def _join(facts: Facts, members: Sequence[str], warning: str = "") -> Join:
     return Join(
         start=Start(members, _calls_found(facts), only_holds=not facts.call.can_found),
         reuses=bool(has_voted and loaded and loaded.has_copy),
-        trained=bool(has_voted and note and note.trained),
+        trained=bool(has_voted and note and note.trained and not facts.carried),
         spends=bool(members and note and not note.is_provisional),
         warning=warning,
     )

@@ -11,6 +11,8 @@ import dataclasses
 import functools
 import logging
 import secrets
+import tempfile
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -19,25 +21,30 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from swarmfill.checkpoint.ancestry import Ancestor
+from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError
 from swarmfill.net import revocation
+from swarmfill.net.address import parse
+from swarmfill.net.advertising import advertised
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.net.roles import Act
 from swarmfill.ops import looking, trust, wire
-from swarmfill.start import answering, notes, rules, threads
+from swarmfill.start import answering, by_holders, copies, notes, rules, threads
 from swarmfill.start.actions import (
     Action,
     Asking,
+    Canvass,
     Claim,
     Found,
     Join,
     Load,
     Look,
     Refuse,
+    Source,
     Vote,
     Wait,
 )
@@ -50,6 +57,8 @@ log = logging.getLogger(__name__)
 
 _PATIENCE_S = 5.0
 """For the storage, and for each answer from the closed list."""
+_KNOCK_S = 2.0
+"""Less than the patience of the trainer that has asked."""
 _REPEAT_S, _ANNOUNCE_S = 30.0, 1.0
 
 Listen = Callable[[Config], contextlib.AbstractContextManager[Listener]]
@@ -65,6 +74,10 @@ class Means(NamedTuple):
     restore: Callable[[Location, Note], object] = lambda *_: None
     ancestor_at: Callable[[int], Ancestor | None] = lambda _: None
     """What a run continues that is founded from the program's state at that step."""
+
+
+class Carried(Exception):
+    """There is no run to join, and holders wait for a trainer to found the next."""
 
 
 class Runner:
@@ -94,12 +107,38 @@ class Runner:
         while not isinstance(action, Join | Found):
             if isinstance(action, Refuse):
                 raise action.error
-            if isinstance(action, Load):
-                self._load(action)
-                action = self._decide()
-            else:
+            if not isinstance(action, Load):
                 action = threads.run(self._keep_asking(action))
+                continue
+            if action.source:
+                self._load_from(action, action.source)
+            else:
+                self._load(action)
+            action = self._decide()
+        self._learn(carried=None)
         return action
+
+    def look_for_holders(self) -> None:
+        """For a join that has found no run. After `Carried`, the start must be settled again."""
+        if self._facts.may_offer:
+            look = looking.glance(self._config.neighbors, self.credentials, looking.can_be_joined)
+            members, answers = threads.run(look)
+            if not members and self._hear_of_holders(answers):
+                raise Carried
+
+    def _hear_of_holders(self, answers: looking.Answers) -> bool:
+        config, facts = self._config, self._facts
+        if not (note := by_holders.heard_of(facts.carried, answers)):
+            return False
+        if not (port := parse(config.listen)[1]):
+            log.warning("This trainer cannot found the run after the handover: its port is 0.")
+            return False
+        if not (facts.offer and facts.offer.run == note.run):
+            own = config.advertise or advertised(config.listen, port, config.neighbors)
+            offer = wire.Offer(note.run, secrets.randbits(63), own)
+            self._learn(offer=offer, name=self.credentials.name, failures=())
+        self._learn(carried=note, loaded=facts.loaded if facts.carried else None)
+        return True
 
     def note_joined(self) -> None:
         with contextlib.suppress(OSError):  # Its next start then restores an old step in vain.
@@ -111,9 +150,13 @@ class Runner:
 
     async def announce(self, is_over: Callable[[], bool]) -> None:
         """Nothing listens here during a restore, so a handover's founder would go on without it."""
-        word = wire.AskEmpty(founds=True), wire.Message, looking.PATIENCE_S
+        await self._repeat(wire.AskEmpty(founds=True), self._config.neighbors, is_over)
+
+    async def _repeat(
+        self, word: wire.AskEmpty, addresses: Sequence[str], is_over: Callable[[], bool]
+    ) -> None:
         while not is_over():
-            await wire.ask_all(self._config.neighbors, self.credentials, *word)
+            await wire.ask_all(addresses, self.credentials, word, wire.Message, looking.PATIENCE_S)
             await asyncio.sleep(_ANNOUNCE_S)
 
     def _decide(self) -> Action:
@@ -139,7 +182,41 @@ class Runner:
         held = self._means.ancestor_at(load.terms.step)
         self._learn(loaded=loaded, voter=voter, held=held, doing=None, sight=None)
 
-    async def _keep_asking(self, first: Look | Vote | Wait) -> Action:
+    def _load_from(self, load: Load, source: Source) -> None:
+        note, facts, is_over = load.terms, self._facts, threading.Event()
+        offer = wire.AskEmpty(offers=facts.offer)
+        threads.alongside(self._repeat(offer, source.nominators, is_over.is_set))
+        error: Exception | None = None
+        try:
+            self._restore_from(note, source)
+        except (wire.NoAnswer, ConfigError, LayoutMismatch) as failure:
+            log.warning("The copy of %s was not loaded. %s", source.name, error := failure)
+            self._learn(failures=(*facts.failures, source.name))
+        finally:
+            is_over.set()
+        held = self._means.ancestor_at(note.step)
+        self._learn(loaded=Loaded(load, error), held=held, doing=None, sight=None)
+
+    def _restore_from(self, note: Note, source: Source) -> None:
+        """The file has no name, so a trainer that is killed leaves nothing behind."""
+        folder = Path(self._config.handover_folder or tempfile.gettempdir())
+        with contextlib.ExitStack() as stack:
+            try:
+                folder.mkdir(parents=True, exist_ok=True)
+                file = stack.enter_context(tempfile.TemporaryFile(dir=folder))
+                what = note.run, source.size_bytes, file
+                threads.run(copies.fetch(source.address, self.credentials, *what))
+            except OSError as error:
+                raise ConfigError(
+                    f"Cannot put the holders' copy of {source.size_bytes:,} bytes in {folder}: "
+                    f"{error.strerror}. Set `handover_folder` to a place with room for it."
+                ) from None
+            self._means.restore(Path(f"/proc/self/fd/{file.fileno()}"), note)
+        held = self._means.ancestor_at(note.step)
+        if not held or held.run != note.origin.run:
+            raise BadCheckpoint(f"It is not step {note.step} of the run that was handed over.")
+
+    async def _keep_asking(self, first: Look | Vote | Canvass | Wait) -> Action:
         """For as long as the port is to give one kind of answer."""
         self._learn(since_s=time.monotonic(), life=secrets.randbits(63), storage=Storage())
         self._holdings = Holdings(self._means.checkpoint, self._folder)
@@ -153,7 +230,9 @@ class Runner:
                     self._listen(port)
                 members, answers = await self._ask_all(action)
                 self._learn(sight=Sight(answers, members, is_first))
-                if not (members or isinstance(action, Look | Claim)):
+                if isinstance(action, Canvass) or (self._facts.misfit and self._facts.may_offer):
+                    self._hear_of_holders(answers)
+                elif not (members or isinstance(action, Look | Claim)):
                     self._weigh()
                 action, is_first = self._decide(), False
         return action
@@ -170,13 +249,13 @@ class Runner:
 
     async def _look(self, action: Asking) -> tuple[list[str], looking.Answers]:
         await asyncio.sleep(action.pause_s)
-        note, addresses = self._facts.note, [*self._config.neighbors]
+        note, addresses = self._facts.carried or self._facts.note, [*self._config.neighbors]
         if not isinstance(action, Wait):
             addresses[:0] = note.addresses if note else ()
         elif action.reads is not None and not isinstance(action, Claim):
             await self._look_at_storage(action.reads)
         async with threads.tasks() as begin:
-            is_founding = isinstance(action, Look) and action.is_last
+            is_founding = isinstance(action, Look | Canvass) and action.is_last
             exchange = begin(self._take_revocations(addresses)) if is_founding else None
             members, answers = await looking.look(
                 addresses, self.credentials, self._ask, lambda x: rules.wants(self._now(), x)
@@ -193,8 +272,11 @@ class Runner:
     async def _ask(self, address: str) -> looking.Answer:
         """Also votes, if a founder answers that has this worker's vote."""
         doing = self._facts.doing
-        voter = None if isinstance(doing, Look) else self._facts.voter
+        voter = None if isinstance(doing, Look | Canvass) else self._facts.voter
         question = wire.AskEmpty(None, voter.ballot if voter else None, isinstance(doing, Claim))
+        if isinstance(doing, Canvass) and address in doing.offers_to and self._facts.offer:
+            question = wire.AskEmpty(offers=replace(self._facts.offer, is_ready=doing.is_ready))
+            self._learn(offered_at_s=time.monotonic())
         patience_s = _PATIENCE_S if isinstance(doing, Wait) else None
         answer = await looking.ask(address, self.credentials, question, patience_s)
         if voter and isinstance(answer, wire.Empty | wire.Candidate):
@@ -218,11 +300,23 @@ class Runner:
             link.send(await trust.Revoker(self.credentials, tuple).answer(request, link.peer.name))
             return
         facts, asker = self._now(), link.peer.name
+        if isinstance(request, wire.AskCopy) and answering.gives_copy(facts, request):
+            assert self._folder and facts.note
+            await copies.serve(link, request, self._folder / facts.note.file)
+            return
+        if isinstance(request, wire.AskEmpty) and (offer := request.offers):
+            if answering.must_knock(facts, offer, asker) and not await self._knock(offer, asker):
+                request = wire.AskEmpty()
+            facts = self._now()
         if facts.voter and isinstance(request, wire.AskEmpty):
             voter = self._change(lambda voter: answering.promised(facts, voter, request, asker))
             if request.backs and voter.has_won(facts.wall_s):
                 self._has_won.set()
         link.send(answering.answer(self._facts, request))
+
+    async def _knock(self, offer: wire.Offer, asker: str) -> bool:
+        said = await looking.ask(offer.address, self.credentials, wire.AskEmpty(), _KNOCK_S)
+        return isinstance(said, wire.Candidate) and said.nominee == offer.candidacy(asker)
 
     async def _look_at_storage(self, wanted: Sequence[str]) -> None:
         """A read that hangs is not begun again."""
@@ -252,8 +346,9 @@ class Runner:
         self._folder = folder = notes.folder_of(self._config, name)
         self._learn(name=name, last_run=notes.last_run(notes.home_of(self._config, name)))
         if folder and (note := notes.read(folder)):
-            voter = Voter.starting(name, note, (folder / note.file).is_file())
+            voter = Voter.starting(name, note, (copy := folder / note.file).is_file())
             self._learn(voter=voter, folder=str(folder), first_force=note.force)
+            self._learn(copy_bytes=copy.stat().st_size if voter.has_copy else 0)
 
     def _look_at_files(self) -> None:
         """An operator's command may have changed the note."""

@@ -11,6 +11,7 @@ from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import looking, wire
 from swarmfill.start import notes
+from swarmfill.start.by_holders import RESTORE
 from swarmfill.start.by_vote import rules_out_founding
 from swarmfill.start.notes import Force, Note
 
@@ -27,6 +28,11 @@ class TakeOver:
             )
         if not note.file:
             raise ConfigError(f"{name} missed the end of the last handover. Choose one that saved.")
+        if note.carries:
+            raise ConfigError(
+                f"{name} holds the run for any trainer that starts, and needs no `take-over`. If "
+                f"no trainer can get the holders' votes, {RESTORE}."
+            )
         if not note.trained:
             raise ConfigError(
                 f"{name} was only a standby or a holder, or had just lost its rank. Choose a "

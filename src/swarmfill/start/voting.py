@@ -1,4 +1,4 @@
-"""One worker's part in the vote that lets one of them found the run after a handover.
+"""One worker's part in the vote that lets one worker found the run after a handover.
 
 Each worker votes for one founder only, and writes that in its note first. Two founders can
 therefore never both collect a majority. Workers repeat their votes while they wait for the run, so
@@ -19,6 +19,9 @@ from swarmfill.descent import are_related, is_later, line_of
 from swarmfill.ops import wire
 from swarmfill.start.notes import Note
 
+YIELD_S = 15.0
+"""A nominee, or a machine that a person has told to found, repeats that well within this time."""
+
 
 @dataclasses.dataclass(frozen=True)
 class Voter:
@@ -35,6 +38,9 @@ class Voter:
     told: str = ""
     told_at_s: float = -math.inf
     """Who last said that a person has told it to found, and when."""
+    nominee: str = ""
+    nominated_at_s: float = -math.inf
+    """Whose offer a holder has taken, and when that was last repeated."""
 
     @classmethod
     def starting(cls, name: str, note: Note, has_copy: bool) -> Voter:
@@ -62,7 +68,7 @@ class Voter:
         note = self.note
         backers = self.backers.intersection(note.electors or self.backers)
         votes = len(backers) + (note.votes and note.voted_for in ("", self.name))
-        return max((note.size + 1) // 2 - votes * note.is_open, 0)
+        return max(note.quorum - votes * note.is_open, 0)
 
     def is_forced(self, wall_s: float) -> bool:
         return bool(self.note.force and self.note.force.is_fresh(wall_s))
@@ -72,8 +78,20 @@ class Voter:
 
     def backs(self, candidate: wire.Candidate) -> bool:
         note = self.note
-        can_vote = candidate.run == note.run and note.is_open and note.votes and note.trained
-        return can_vote and note.voted_for == candidate.name != ""
+        can_vote = candidate.run == note.run and note.is_open and note.votes
+        return (
+            can_vote
+            and (note.trained or note.is_carried)
+            and note.voted_for == candidate.name != ""
+        )
+
+    def nominee_at(self, now_s: float) -> str:
+        return self.nominee if now_s < self.nominated_at_s + YIELD_S else ""
+
+    def would_take(self, offer: wire.Offer, asker: str, now_s: float) -> bool:
+        is_due = self.note.carries and self.note.is_open and offer.run == self.note.run
+        is_free = self.nominee_at(now_s) in ("", offer.candidacy(asker))
+        return is_due and is_free and now_s >= self.told_at_s + YIELD_S
 
     def answered(self, answer: wire.Empty | wire.Candidate, wall_s: float) -> Voter:
         if isinstance(answer, wire.Empty):
@@ -95,6 +113,8 @@ class Voter:
             voter = voter._hearing(ballot, False, wall_s)
         if backs and (backs.run, backs.name) == (self.note.run, self.name) and asker != self.name:
             voter = dataclasses.replace(voter, backers=voter.backers | {asker})
+        if request.offers:
+            voter = voter._offered(request.offers, asker, now_s)
         return dataclasses.replace(voter, told=asker, told_at_s=now_s) if request.founds else voter
 
     def weighing(self, states: Iterable[wire.Saved], copied_at_s: float, wall_s: float) -> Voter:
@@ -123,6 +143,14 @@ class Voter:
                 )
         return ""
 
+    def _offered(self, offer: wire.Offer, asker: str, now_s: float) -> Voter:
+        note, candidacy = self.note, offer.candidacy(asker)
+        if not self.would_take(offer, asker, now_s):
+            return self
+        if offer.is_ready and not note.voted_for:
+            note = replace(note, voted_for=candidacy, addresses=(*note.addresses, offer.address))
+        return dataclasses.replace(self, note=note, nominee=candidacy, nominated_at_s=now_s)
+
     def _later(self, states: Iterable[wire.Saved], copied_at_s: float) -> list[wire.Saved]:
         note = self.note
         own = wire.Saved(note.origin.run, note.step, int(copied_at_s * 1000), note.descent)
@@ -144,7 +172,8 @@ class Voter:
         if note.is_provisional and note.is_open:
             note = replace(theirs.unforced(), file="", voted_for="", latest=None, founds=True)
             votes = self.name in theirs.electors
-            note = replace(note, trained=votes or theirs.founder == self.name, votes=votes)
+            trained = (votes and not note.is_carried) or theirs.founder == self.name
+            note = replace(note, trained=trained, votes=votes)
         if not (note.is_open and theirs.is_open):
             return self.having(note.closed())
         named = theirs.term, theirs.founder
@@ -173,4 +202,4 @@ class Voter:
     def _can_win(self, name: str) -> bool:
         note = self.note
         cast = [*self.cast.values(), note.voted_for if note.votes else ""]
-        return sum(each not in ("", name) for each in cast) < (note.size + 1) // 2
+        return sum(each not in ("", name) for each in cast) < note.quorum

@@ -11,6 +11,7 @@ from swarmfill.group.leader.selecting import Selection
 
 _MINORITY_WAITS = 10
 """Under half of the members wait so many times as long for the rest."""
+_CARRIERS = 5
 _HEIRS = 3
 """So many trainers are among the addresses that all are told, even if only holders vote."""
 
@@ -51,7 +52,11 @@ class Closing:
         wanted = (name for name in handover.founders if name in holders)
         founder = min((*wanted, *holders), key=view.undialable.__contains__)
         fit = [name for name in holders if name not in view.undialable][:_HEIRS]
-        known = [*dict.fromkeys((founder, *fit, *view.voters, *view.witnesses()))][:MAX_NAMED]
+        left = (x for x in handover.holders if x in view.members and x not in view.undialable)
+        carriers = [name for name in left if name not in view.ranked][:_CARRIERS]
+        carriers = carriers[: len(carriers) - 1 | 1]  # So that no vote is tied.
+        listed = founder, *carriers, *fit, *view.voters, *view.witnesses()
+        known = [*dict.fromkeys(listed)][:MAX_NAMED]
         heirs = (name for name in known[1:] if name in holders and name not in view.undialable)
         return replace(
             handover,
@@ -62,6 +67,7 @@ class Closing:
             addresses=tuple(view.members[name].address for name in known),
             electors=tuple(view.ranked),
             heirs=tuple(heirs),
+            holders=tuple(carriers),
         )
 
 

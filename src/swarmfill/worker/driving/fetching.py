@@ -44,6 +44,7 @@ class Fetching:
         self._config, self._life, self._sidecar, self._pullers = config, life, sidecar, pullers
         self._arrays, self._keeping, self._on_wait = arrays, keeping, on_wait
         self._keeper, self._pulls = arrays.keeper, arrays.pulls
+        self.on_no_run: Callable[[], None] = lambda: None
         self.on_progress: Callable[[Progress], object] | None = None
         self._wire_bytes = 0
 
@@ -97,6 +98,8 @@ class Fetching:
                 self._sidecar.require_alive()
                 log.warning("Waiting %.0f s more for a founder: %s.", left_s, refusal.reason)
                 self.release()
+                if pull.run is None:
+                    self.on_no_run()
             else:
                 if loaded.root is not None:
                     self._keeper.loaded(loaded.step)

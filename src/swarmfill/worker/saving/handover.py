@@ -52,6 +52,7 @@ def save(
     terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
     run = standing.run.hex()
     electors = [each for each in handover.electors if handover.size % 2 or each != terms[0]]
+    electors = [*handover.holders] or electors
     note = notes.Note(
         f"{run[:8]}-step-{standing.step}.safetensors",
         run,
@@ -61,11 +62,12 @@ def save(
         standing.rank is not None,
         length=standing.length,
         prefer=dict(handover.prefer),
-        votes=standing.rank is not None and name in electors,
+        votes=name in handover.holders or (standing.rank is not None and name in electors),
         descent=standing.descent,
         electors=tuple(electors),
         heirs=handover.heirs,
         founds=calls_found,
+        is_carried=bool(handover.holders),
     )
 
     def try_to_save(on_piece: Callable[[], None]) -> Path | None:

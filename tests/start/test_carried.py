@@ -1,0 +1,50 @@
+"""Holders carry a run across fresh machines: one run at a time, and never from an earlier step.
+
+`SEQUENCE_SEEDS=FIRST:STOP` plays other seeds.
+"""
+
+import random
+
+import pytest
+
+from swarmfill.ops import wire
+from swarmfill.start.notes import Note
+from tests.start.fleet import Fleet, upgrades
+from tests.start.story import crash_at_each_write, play, seeds
+
+UPGRADE = "hands_over_unattended", "replaces_all", "settles"
+
+
+@pytest.mark.parametrize("seed", seeds("0:12"))
+def test_any_upgrade_ends_in_one_run_from_the_right_state(seed, tmp_path, caplog):
+    play(tmp_path, caplog, seed, False, upgrades(seed), kind=Fleet)
+    assert "with the copy of" in caplog.text
+
+
+@pytest.mark.parametrize("seed", seeds("0:8"))
+def test_so_does_one_in_which_machines_crash_as_they_write(seed, tmp_path, caplog):
+    dice = random.Random(seed)
+    play(tmp_path, caplog, seed, False, upgrades(seed), lambda: dice.random() < 0.03, Fleet)
+
+
+@pytest.mark.parametrize("seed", seeds("0:6"))
+def test_so_does_one_of_a_closed_job(seed, tmp_path, caplog):
+    script = ["hands_over", "kills", "settles", "trains", "hands_over", "takes_over", "requeues"]
+    play(tmp_path, caplog, seed, True, script, kind=Fleet)
+
+
+@pytest.mark.parametrize("seed", seeds("2:3"))
+def test_an_upgrade_outlasts_a_crash_at_each_write(seed, tmp_path, caplog):
+    crash_at_each_write(tmp_path, caplog, seed, False, UPGRADE, Fleet)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [(Note, "quorum", 1), (wire.Offer, "candidacy", lambda _, name: f"{name}#")],
+    ids=["one vote will do", "a restart may use the votes again"],
+)
+def test_the_stories_notice_a_missing_safeguard(fault, tmp_path, caplog, monkeypatch):
+    monkeypatch.setattr(*fault)
+    with pytest.raises(AssertionError, match="second run"):
+        for seed in range(100):
+            play(tmp_path / f"{seed}", caplog, seed, False, upgrades(seed), kind=Fleet)
