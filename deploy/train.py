@@ -17,63 +17,16 @@ import time
 from pathlib import Path
 
 import swarmfill
-from swarmfill.checkpoint import destinations, read_with
-from swarmfill.checkpoint.file_format import NoCheckpoint
-from swarmfill.checkpoint.locations import Url, locate
 from swarmfill.errors import StorageFailed
-from swarmfill.net import files
+from swarmfill.worker.orders import how_to_start
 
-FOUND = Path("found")
 log = logging.getLogger("train")
-
-
-def checkpoints(path: Path) -> list[str]:
-    """The others lie beside the file that a link leads to."""
-    if isinstance(url := locate(path), Url):
-        try:
-            return read_with(url, "read", lambda *_: [str(url)])
-        except NoCheckpoint:
-            return []
-    real = path.resolve() if path.is_symlink() else path
-    paths = [path, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
-    return [str(each) for each in paths if each.exists()]
-
-
-def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
-    destinations.check(locate(path := options.checkpoint))
-    if FOUND.exists() and not swarmfill.should_found(config, options.closed):
-        use_up_found()
-    if not FOUND.exists():
-        return "restore" if options.closed and swarmfill.should_restore(config, path) else "join"
-    saved = checkpoints(path)
-    if FOUND.read_bytes().strip() == b"new":
-        if not saved:
-            return "new"
-        raise swarmfill.ConfigError(
-            f"The file `found` says `new` beside checkpoints: {', '.join(saved)}. "
-            "Move them away to begin at step 0, or empty `found` to restore."
-        )
-    if str(locate(path)) in saved:
-        return "restore"
-    if saved:
-        raise swarmfill.ConfigError(
-            f"There is no {path}. Rename one of {', '.join(saved)} to that."
-        )
-    raise swarmfill.ConfigError(
-        f"{locate(path)} is missing. Mount its volume, or write `new` into the file `found` to "
-        "begin at step 0."
-    )
-
-
-def use_up_found() -> None:
-    FOUND.unlink(missing_ok=True)
-    files.sync(FOUND.parent)  # Or a power cut could bring it back.
 
 
 def train(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # There is nothing to save yet.
     config = swarmfill.Config.load()
-    start = how_to_start(config, options)
+    start = how_to_start(config, options.checkpoint, options.closed)
     swarmfill.prepare(config)  # It pulls the state while PyTorch is imported.
 
     gc.disable()  # Imports make no garbage, and collections take a quarter of their time.
@@ -100,7 +53,6 @@ def train(options: argparse.Namespace) -> None:
         peer = replica.standby(config) if options.standby else replica.join(config)
     else:
         step = swarmfill.restore(replica.state, options.checkpoint) if start == "restore" else 0
-        use_up_found()
         peer = replica.found(config, step=step)
 
     notice, logged_at, saved_at = threading.Event(), -math.inf, -math.inf
@@ -127,7 +79,8 @@ def train(options: argparse.Namespace) -> None:
                     worker.save(options.checkpoint)
                 except (swarmfill.SwarmfillError, OSError) as error:
                     log.error("No checkpoint was saved, and the training goes on: %s", error)
-        log.info("Saved step %d as %s", worker.step, worker.save(options.checkpoint))
+        if not options.no_save:
+            log.info("Saved step %d as %s", worker.step, worker.save(options.checkpoint))
 
 
 if __name__ == "__main__":
@@ -135,6 +88,7 @@ if __name__ == "__main__":
     parser.add_argument("--text", type=Path, default=Path("text.txt"))
     parser.add_argument("--checkpoint", type=Path, default=Path("checkpoint.safetensors"))
     parser.add_argument("--save-every", type=float, metavar="SECONDS", help="on the first worker")
+    parser.add_argument("--no-save", action="store_true", help="when it stops, since holders save")
     parser.add_argument("--steps", type=int, default=1_000_000)
     parser.add_argument("--inner-steps", type=int, default=100)
     parser.add_argument("--batch-size", type=int, default=16)

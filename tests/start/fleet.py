@@ -62,6 +62,13 @@ class Fleet(Story):
             await self.starts([founder])
             await self.waits()
 
+    async def requeues(self):
+        if self.is_closed:  # Any other job then needs a person, which `Story` covers.
+            await super().requeues()
+
+    def _patience_s(self):
+        return 200 if self.is_closed or self.live or not self.runs or self._is_vote_open() else 30
+
     def _cut(self, some, others):
         for one in some:
             for other in others:
@@ -72,11 +79,11 @@ class Fleet(Story):
         trainer has no note that would make it wait for the named founder."""
         last, own = [*self.runs][-1], {x: notes.read(self.notes(x)) for x in self.names}
         ours = {x: note for x, note in own.items() if note and note.origin.run == last}
-        carriers = {x: note for x, note in ours.items() if note.carries}
+        carriers = {x: note for x, note in ours.items() if note.carries and x in self.holders}
         if not carriers or not all(each.is_open for each in ours.values()):
             return False
         quorum = next(iter(carriers.values())).quorum
-        is_free = sum(not each.voted_for for each in carriers.values()) >= quorum
+        is_free = sum(each.votes and not each.voted_for for each in carriers.values()) >= quorum
         has_copy = any((self.notes(x) / note.file).is_file() for x, note in carriers.items())
         has_fresh = any(not (own[x] and own[x].pending) for x in self.trainers)
         return is_free and has_copy and has_fresh

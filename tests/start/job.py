@@ -59,7 +59,8 @@ class Job:
         self.machines = {name: Machine(name, dice.choice(skews_s)) for name in self.names}
         self.shares_notes, self.shares_file = dice.random() < 0.5, dice.random() < 0.5
         self.runs, self.savers, self._first_steps, self.violations = {}, {}, {}, []
-        self.told_to_found, self.goes_back_to, self.history = {"a"}, None, []
+        self.goes_back_to, self.history = None, []
+        self.word("a").touch()
         for name in self.names:
             self.file(name).parent.mkdir(exist_ok=True)
 
@@ -71,6 +72,9 @@ class Job:
 
     def file(self, name):
         return self.folder / ("saved" if self.shares_file else f"saved-{name}") / "c.safetensors"
+
+    def word(self, name):
+        return self.folder / f"found-{name}"
 
     def notes(self, name):
         return notes.folder_of(self.config(name), name)
@@ -276,8 +280,8 @@ class Job:
                 raise swarmfill.JoinRefused("there is no run")
             self._enter(name, self.live)
 
-        founds = name in self.told_to_found and swarmfill.should_found(config, self.is_closed)
-        self.told_to_found.discard(name)
+        word = self.word(name)
+        founds = word.exists() and swarmfill.should_found(config, self.is_closed, word)
         step = None
         if founds or (self.is_closed and swarmfill.should_restore(config, self.file(name))):
             step = restore(self.file(name)) if self.runs else 0

@@ -200,19 +200,16 @@ class Story(Job):
         await self.stops_all()
         file = self.file(name := self.dice.choice(self.names))
         file.write_bytes(self.dice.choice(self.history))
-        self.told_to_found.add(name)
+        self.word(name).touch()
         await self._starts_again_from(name, file)
 
     async def _starts_again_from(self, name, file):
-        """A person's word is lost if its machine crashes before it has stored anything."""
-        crashes, before = len(self.crashed), {*self.runs.values()}
+        before = {*self.runs.values()}
         self.goes_back_to = checkpoint.read(file, "judge")[0].step
-        is_by_word = name in self.told_to_found
         self.start(name)
         await self.settles(file.read_bytes())
-        if not (is_by_word and name in self.crashed[crashes:]):
-            chosen = (x for x in {*self.runs.values()} - before if x.replaces)
-            assert any(map(self.live.descends_from, chosen)), "the operator's choice was dropped"
+        chosen = (x for x in {*self.runs.values()} - before if x.replaces)
+        assert any(map(self.live.descends_from, chosen)), "the operator's choice was dropped"
 
     async def recovers(self):
         """Only if no other run is live, and no handover has ended this one."""
@@ -246,7 +243,7 @@ class Story(Job):
 
         for _ in range(30):
             since, crashes = len(self.said.records), len(self.crashed)
-            await self.until(lambda: all_train() or question(), 200)
+            await self.until(lambda: all_train() or question(), self._patience_s())
             if all_train():
                 break
             is_cut_short = wanted and self.crashed[first_crash:]
@@ -262,6 +259,9 @@ class Story(Job):
                 await self._restores_by_hand(wanted or self._latest())
         assert not self.violations, self.violations
         assert all_train(), "everybody is back, and there is no run"
+
+    def _patience_s(self):
+        return 200
 
     async def _restarts_the_stopped(self):
         for name in self.names:
@@ -292,7 +292,10 @@ class Story(Job):
         await self.stops_all()
         name = self.dice.choice([each for each in self.names if each not in self.holders])
         (file := self.file(name)).write_bytes(state)
-        self.told_to_found, self.goes_back_to = {name}, checkpoint.read(file, "judge")[0].step
+        for each in self.names:
+            self.word(each).unlink(missing_ok=True)
+        self.word(name).touch()
+        self.goes_back_to = checkpoint.read(file, "judge")[0].step
         await self.starts([name, *self.names])
 
     async def _answer(self, question):

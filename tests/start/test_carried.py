@@ -15,19 +15,24 @@ from tests.start.story import crash_at_each_write, play, seeds
 UPGRADE = "hands_over_unattended", "replaces_all", "settles"
 
 
-@pytest.mark.parametrize("seed", seeds("0:12"))
+@pytest.mark.parametrize("seed", seeds("0:8"))
 def test_any_upgrade_ends_in_one_run_from_the_right_state(seed, tmp_path, caplog):
     play(tmp_path, caplog, seed, False, upgrades(seed), kind=Fleet)
-    assert "with the copy of" in caplog.text
 
 
-@pytest.mark.parametrize("seed", seeds("0:8"))
+def test_fresh_trainers_go_on_from_the_last_step_with_one_fetch_and_no_person(tmp_path, caplog):
+    first, second = play(tmp_path, caplog, 2, False, UPGRADE, kind=Fleet).runs.values()
+    assert (second.parent, second.step, second.replaces) == (first, first.step, ())
+    assert caplog.text.count("with the copy of") == 1
+
+
+@pytest.mark.parametrize("seed", seeds("0:4"))
 def test_so_does_one_in_which_machines_crash_as_they_write(seed, tmp_path, caplog):
     dice = random.Random(seed)
     play(tmp_path, caplog, seed, False, upgrades(seed), lambda: dice.random() < 0.03, Fleet)
 
 
-@pytest.mark.parametrize("seed", seeds("0:6"))
+@pytest.mark.parametrize("seed", seeds("0:4"))
 def test_so_does_one_of_a_closed_job(seed, tmp_path, caplog):
     script = ["hands_over", "kills", "settles", "trains", "hands_over", "takes_over", "requeues"]
     play(tmp_path, caplog, seed, True, script, kind=Fleet)

@@ -15,7 +15,7 @@ from swarmfill.checkpoint import destinations
 from swarmfill.checkpoint.locations import Location
 from swarmfill.cli.options import Place, talks_to_group
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.errors import ConfigError, HandedOver, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Act
 from swarmfill.outer.holder import Holder
@@ -44,7 +44,13 @@ _FIRST_RETRY_S = 5
     type=click.IntRange(min=1),
     help=f"The time between two checkpoints.  [default: {EVERY_S}]",
 )
-def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> None:
+@click.option(
+    "--stay",
+    is_flag=True,
+    help="After a handover, wait to be stopped. No trainer can found the next run until most "
+    "holders are started again, so there is time to replace a whole fleet.",
+)
+def hold(config: Config, checkpoint: Location | None, every_s: int | None, stay: bool) -> None:
     """Keep a copy of a streaming run's state up to date, until SIGTERM or SIGINT.
 
     It serves joiners, and outlives the workers. With `stable = true` in its settings it also votes.
@@ -55,8 +61,21 @@ def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> No
         raise ConfigError("--every needs --checkpoint.")
     if checkpoint:
         destinations.check(checkpoint)
+    stops: list[int] = []
+    try:
+        _hold(config, checkpoint, every_s, stops)
+    except HandedOver as error:
+        if not stay:
+            raise
+        click.echo(f"{error} This holder waits to be stopped.")
+        while not stops:
+            time.sleep(_LOOK_EVERY_S)
+
+
+def _hold(
+    config: Config, checkpoint: Location | None, every_s: int | None, stops: list[int]
+) -> None:
     with Holder(config, functools.partial(_save_at_handover, checkpoint)) as holder:
-        stops: list[int] = []
 
         def stop(number: int, _: object) -> None:
             stops.append(number)

@@ -60,6 +60,16 @@ async def resolve(host: str, port: int) -> list[Target]:
         raise
 
 
+def shuffled(targets: list[Target]) -> list[Target]:
+    """Begins at a random address of the preferred family, since a name may stand for many workers.
+
+    A resolver sorts the nearest first, which may be the caller itself, or a worker in no run.
+    """
+    preferred = [each for each in targets if each[0] == targets[0][0]]
+    first = int.from_bytes(os.urandom(2)) % len(preferred) if len(preferred) > 1 else 0
+    return [*preferred[first:], *preferred[:first], *(x for x in targets if x not in preferred)]
+
+
 def resolve_soon(hosts: Iterable[tuple[str, int]], patience_s: float) -> Iterator[Target]:
     """For a caller with no event loop: the addresses of those that are found in time, in order."""
     give_up_at = time.monotonic() + patience_s

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
 from swarmfill.checkpoint.ancestry import Ancestor
@@ -29,6 +30,8 @@ class Start:
     """What the program gives up by such a choice."""
     only_holds: bool = False
     """It has no trainer."""
+    word: Path | None = None
+    """The file in which a person has told it to found."""
     on_no_run: Callable[[], None] = lambda: None
     """For a join to call whenever no neighbor was in a run. It raises to take the start back."""
 

@@ -55,11 +55,14 @@ def decide(facts: Facts, note: Note) -> Canvass | Load | Right | Refuse:
         return Refuse(error=loaded.error)  # No other copy would fit its program either.
     if not facts.sight:
         return Canvass(pause_s=_PAUSE_S if loaded and loaded.error else 0.0)
-    holders, own = _holders(facts, note), facts.candidacy
+    heard, own = _holders(facts, note), facts.candidacy
+    holders = [heard[name] for name in note.electors if name in heard]
     free = [each for each in holders if each.ballot.note.voted_for in ("", own)]
     is_ready = bool(loaded and loaded.has_copy)
     copies = [
-        x for x in holders if x.said.copy_bytes and facts.failures.count(x.ballot.name) < TRIES
+        x
+        for x in heard.values()
+        if x.said.copy_bytes and facts.failures.count(x.ballot.name) < TRIES
     ]
     if reason := _obstacle(facts, note, holders, free, is_ready or bool(copies)):
         return _wait(facts, reason)
@@ -82,14 +85,13 @@ def decide(facts: Facts, note: Note) -> Canvass | Load | Right | Refuse:
     return Load(file=None, terms=note, source=Source(*given), warning=warning)
 
 
-def _holders(facts: Facts, note: Note) -> list[_Holder]:
-    """In the recorded order. A name that several share may lead to another one each time."""
-    found = {
+def _holders(facts: Facts, note: Note) -> dict[str, _Holder]:
+    """By name. An address that several share may lead to another one each time."""
+    return {
         said.ballot.name: _Holder(address, said, said.ballot)
         for address, said in sorted(facts.answers.items(), key=lambda x: x[0] in note.addresses)
         if isinstance(said, wire.Candidate) and said.ballot and said.ballot.note.run == note.run
     }
-    return [found[name] for name in note.electors if name in found]
 
 
 def _obstacle(

@@ -137,7 +137,7 @@ def _reason(voter: Voter) -> str:
             "this worker missed the end of a handover, and nobody who saved it answers. Start "
             "the others. If all were lost before they had saved, restore a checkpoint"
         )
-    if note.carries and "#" in note.voted_for:
+    if "#" in note.voted_for:
         return (
             f"this holder has voted for {note.voted_for.partition('#')[0]}, and no run of that "
             f"answers. If no trainer can get {note.quorum} votes any more, {by_holders.RESTORE}"

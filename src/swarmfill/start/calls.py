@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import os
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from swarmfill.checkpoint.ancestry import Ancestor
@@ -13,6 +15,7 @@ from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.descent import Descent, Origin
 from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch
+from swarmfill.net import files
 from swarmfill.net.link import OtherRelease
 from swarmfill.start import notes, threads
 from swarmfill.start.actions import Found, Join, Start
@@ -40,6 +43,7 @@ class _Declared(NamedTuple):
     call: Call = Call()
     checkpoint: Location | None = None
     is_over: threading.Event | None = None
+    word: Path | None = None
 
     def end(self) -> None:
         if self.is_over:
@@ -60,12 +64,15 @@ def should_restore(
     return bool(choice and choice.chosen and choice.chosen.state.role == "current")
 
 
-def should_found(config: Config, is_closed: bool) -> bool:
+def should_found(config: Config, is_closed: bool, word: Path | None = None) -> bool:
+    if word and not os.access(word.parent, os.W_OK):
+        raise ConfigError(f"Cannot delete {word}, so each restart would found again. Allow that.")
     runner = Runner(config, Call(Asks.SHOULD_FOUND, is_closed=is_closed), Means())
     if isinstance(action := runner.settle(), Join):
+        _use_up(word)
         return False
     is_over = threading.Event()
-    _declare(config, _Declared(Call(is_told=True, seen=action.start.seen), is_over=is_over))
+    _declare(config, _Declared(Call(is_told=True, seen=action.start.seen), None, is_over, word))
     threads.alongside(runner.announce(is_over.is_set))
     return True
 
@@ -81,6 +88,7 @@ def enter(config: Config, ways: Ways) -> Any:
         runner = Runner(config, call, ways.means._replace(checkpoint=declared.checkpoint))
         action, misfit = runner.settle(), None
         while isinstance(action, Join):
+            _use_up(declared.word)
             try:
                 return _join(config, ways, runner, action)
             except Carried:
@@ -90,18 +98,29 @@ def enter(config: Config, ways: Ways) -> Any:
                     raise
                 misfit = Misfit(action, error)
             action = runner.settle(misfit)
-        return _found(config, ways, runner, action)
+        start = dataclasses.replace(action.start, word=declared.word)
+        return _found(config, ways, runner, dataclasses.replace(action, start=start))
     finally:
         declared.end()
 
 
 def note_founding(config: Config, name: str, start: Start, ancestor: Ancestor | None) -> Descent:
-    """The descent of the run that is about to begin. What that gives up is stored first."""
+    """The descent of the run that is about to begin. What that gives up is stored first.
+
+    Only then is a person's word used up.
+    """
     descent, home = start.descent_from(ancestor), notes.home_of(config, name)
     if ancestor and home and descent.given_up:
         with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
             notes.note_run(home, Origin(ancestor.run, descent))
+    _use_up(start.word)
     return descent
+
+
+def _use_up(word: Path | None) -> None:
+    if word:
+        word.unlink(missing_ok=True)
+        files.sync(word.parent)  # Or a power cut could bring it back.
 
 
 def _found(config: Config, ways: Ways, runner: Runner, action: Found) -> Any:

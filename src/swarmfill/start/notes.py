@@ -119,8 +119,8 @@ class Note(msgspec.Struct, frozen=True):
 
     @property
     def carries(self) -> bool:
-        """This worker is one of those holders."""
-        return self.is_carried and self.votes
+        """This worker gives its copy to such a trainer, whether or not it is an elector."""
+        return self.is_carried and not self.trained
 
     @property
     def is_provisional(self) -> bool:

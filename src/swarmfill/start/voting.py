@@ -89,7 +89,8 @@ class Voter:
         return self.nominee if now_s < self.nominated_at_s + YIELD_S else ""
 
     def would_take(self, offer: wire.Offer, asker: str, now_s: float) -> bool:
-        is_due = self.note.carries and self.note.is_open and offer.run == self.note.run
+        note = self.note
+        is_due = note.is_carried and note.votes and note.is_open and offer.run == note.run
         is_free = self.nominee_at(now_s) in ("", offer.candidacy(asker))
         return is_due and is_free and now_s >= self.told_at_s + YIELD_S
 

@@ -15,7 +15,6 @@ from swarmfill.checkpoint.file_format import NoCheckpoint
 from swarmfill.checkpoint.locations import Url, locate
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
-from swarmfill.net import files
 from swarmfill.worker.restarting import should_found, should_restore
 
 Order = Literal["join", "restore", "new"]
@@ -24,14 +23,12 @@ FOUND = Path("found")
 
 
 def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -> Order:
-    """Call it before `prepare`, and `use_up_found` just before `found`.
+    """Call it before `prepare`.
 
     With `closed`, the neighbors are every worker and holder, so a run that all lost is restored.
     """
     destinations.check(place := locate(checkpoint))
-    if FOUND.exists() and not should_found(config, closed):
-        use_up_found()
-    if not FOUND.exists():
+    if not (FOUND.exists() and should_found(config, closed, FOUND)):
         return "restore" if closed and should_restore(config, checkpoint) else "join"
     saved = _checkpoints(place)
     if FOUND.read_bytes().strip() == b"new":
@@ -49,11 +46,6 @@ def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -
         f"{place} is missing. Mount its volume, or write `new` into the file `found` to "
         "begin at step 0."
     )
-
-
-def use_up_found() -> None:
-    FOUND.unlink(missing_ok=True)
-    files.sync(FOUND.parent)  # Or a power cut could bring it back.
 
 
 def _checkpoints(place: Path | Url) -> list[str]:

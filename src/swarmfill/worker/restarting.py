@@ -21,14 +21,17 @@ def should_restore(config: Config, checkpoint: Path | str) -> bool:
     return wait(config, checkpoint, can_found=True)
 
 
-def should_found(config: Config, closed: bool = False) -> bool:
+def should_found(config: Config, closed: bool = False, file: Path | str | None = None) -> bool:
     """For a worker that a person has told to found. False if a neighbor is in a live run.
 
     It waits for each that is alive but cannot be asked, and with `closed` neighbors for each that
     may be paused or cut off. The next `found` then looks once more, and joins any run that has
     begun since. It gives up a pending handover.
+
+    If that word is a `file`, pass it, and do not delete it. It is deleted once this worker joins,
+    or has stored its choice and is about to found. So a kill neither loses the word nor repeats it.
     """
-    return calls.should_found(config, closed)
+    return calls.should_found(config, closed, Path(file).absolute() if file else None)
 
 
 def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool:

@@ -165,8 +165,6 @@ class Swarm:
         if self._order == "join":
             return replica.join(self._config)
         step = api.restore(replica.state, self.checkpoint) if self._order == "restore" else 0
-        if self._leads:
-            orders.use_up_found()
         return replica.found(self._config, size=self._founders, step=step)
 
 
