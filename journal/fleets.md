@@ -27,7 +27,7 @@ The name is `lab/spot+id`. No earlier name can hold a `+`, so a revocation of `l
 | --- | --- |
 | Store the key beside the pool, or in a state folder. | The first start is the only one that a spot machine has, so it saves no time. A secret is often read-only or shared, and an image made after a trial run would copy the instance. |
 | Store only the id in `handover_folder`, so that a restart keeps its vote. | Machines that share the folder would need a lock to tell whose id is free, and a copied folder would vote twice. |
-| **A new instance at each start.** | Chosen. Nothing can be copied, and nothing is left behind. |
+| **A new instance at each start.** | Chosen. Nothing can be copied, and nothing is left behind. [Holders carry the run](carried-runs.md) through a handover. |
 
 The trainer signs with `cryptography`, and hands the result to its sidecar, which imports that only for a renewal. The import
 falls while the sidecar is starting, or into `prepare`. A join of a tiny state took a median of 160 ms with a worker's certificate and 171 ms

@@ -13,8 +13,7 @@ that run existed.
 
 **Fix.** The write that uses up a forced note also records the line that it begins, and the machine reports that to the
 closed list like a run that it has entered. Any other founder stores what it gives up before it starts the run. After such
-a crash the job goes on from the chosen state, or asks. A person's word to `should_found` is still lost if the program
-is killed before it calls `found`, since nothing has been stored by then.
+a crash the job goes on from the chosen state, or asks. A person's word to `should_found` had [a gap of its own](kill-loses-the-word-to-found.md).
 
 The same stories showed that a worker which was killed as it entered the undoing run kept its mark of the undone run's saves
 for good. The next restart then asked for a checkpoint that did not exist. The mark now goes before the note is updated.

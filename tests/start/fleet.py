@@ -22,6 +22,9 @@ class Fleet(Story):
     def __init__(self, folder, dice, is_closed):
         self.holders = "pqrst"[: dice.choice([1, 2, 3, 3, 3, 5])]
         super().__init__(folder, dice, is_closed)
+        if is_closed:  # Or a person would have to bring a holder's checkpoint to a trainer.
+            self.shares_file = True
+            self.file("a").parent.mkdir(exist_ok=True)
         self.trainers = [each for each in self.names if each not in self.holders]
 
     async def replaces(self, names):
@@ -66,8 +69,16 @@ class Fleet(Story):
         if self.is_closed:  # Any other job then needs a person, which `Story` covers.
             await super().requeues()
 
-    def _patience_s(self):
-        return 200 if self.is_closed or self.live or not self.runs or self._is_vote_open() else 30
+    async def _restores_by_hand(self, state):
+        """If every copy of a handover is lost, the log advises moving the holders' notes away."""
+        if not (run := self.live):
+            return await super()._restores_by_hand(state)
+        assert run.replaces
+        await self.replaces(others := [each for each in self.names if each not in run.members])
+        return await self.starts(others)
+
+    def _is_hopeless(self):
+        return self.runs and not (self.is_closed or self.live or self._is_vote_open())
 
     def _cut(self, some, others):
         for one in some:

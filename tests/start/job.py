@@ -283,7 +283,9 @@ class Job:
         word = self.word(name)
         founds = word.exists() and swarmfill.should_found(config, self.is_closed, word)
         step = None
-        if founds or (self.is_closed and swarmfill.should_restore(config, self.file(name))):
+        if self.is_closed and name in self.holders:
+            restarting.wait(config, self.file(name), can_found=False)
+        elif founds or (self.is_closed and swarmfill.should_restore(config, self.file(name))):
             step = restore(self.file(name)) if self.runs else 0
         elif name in self.restores_by_habit:
             self.restores_by_habit.remove(name)

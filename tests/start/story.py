@@ -243,7 +243,8 @@ class Story(Job):
 
         for _ in range(30):
             since, crashes = len(self.said.records), len(self.crashed)
-            await self.until(lambda: all_train() or question(), self._patience_s())
+            await self.until(lambda: all_train() or question(), 50)
+            await self.until(lambda: all_train() or question() or self._is_hopeless(), 150)
             if all_train():
                 break
             is_cut_short = wanted and self.crashed[first_crash:]
@@ -260,8 +261,8 @@ class Story(Job):
         assert not self.violations, self.violations
         assert all_train(), "everybody is back, and there is no run"
 
-    def _patience_s(self):
-        return 200
+    def _is_hopeless(self):
+        return False
 
     async def _restarts_the_stopped(self):
         for name in self.names:

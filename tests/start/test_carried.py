@@ -13,6 +13,7 @@ from tests.start.fleet import Fleet, upgrades
 from tests.start.story import crash_at_each_write, play, seeds
 
 UPGRADE = "hands_over_unattended", "replaces_all", "settles"
+SEED = 0
 
 
 @pytest.mark.parametrize("seed", seeds("0:8"))
@@ -21,7 +22,7 @@ def test_any_upgrade_ends_in_one_run_from_the_right_state(seed, tmp_path, caplog
 
 
 def test_fresh_trainers_go_on_from_the_last_step_with_one_fetch_and_no_person(tmp_path, caplog):
-    first, second = play(tmp_path, caplog, 2, False, UPGRADE, kind=Fleet).runs.values()
+    first, second = play(tmp_path, caplog, SEED, False, UPGRADE, kind=Fleet).runs.values()
     assert (second.parent, second.step, second.replaces) == (first, first.step, ())
     assert caplog.text.count("with the copy of") == 1
 
@@ -38,7 +39,7 @@ def test_so_does_one_of_a_closed_job(seed, tmp_path, caplog):
     play(tmp_path, caplog, seed, True, script, kind=Fleet)
 
 
-@pytest.mark.parametrize("seed", seeds("2:3"))
+@pytest.mark.parametrize("seed", seeds(f"{SEED}:{SEED + 1}"))
 def test_an_upgrade_outlasts_a_crash_at_each_write(seed, tmp_path, caplog):
     crash_at_each_write(tmp_path, caplog, seed, False, UPGRADE, Fleet)
 

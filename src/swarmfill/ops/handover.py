@@ -143,7 +143,8 @@ async def watch_for_missed_end(
 def _handed_over_at(own: GroupStatus, answer: looking.Answer) -> int:
     """The step of a copy that makes this worker's own needless, or -1."""
     if isinstance(answer, wire.Empty | wire.Candidate) and (ballot := answer.ballot):
-        return ballot.note.step if ballot.has_copy_of(own.run) else -1
+        holder = answer if isinstance(answer, wire.Candidate) else ballot
+        return ballot.note.step if holder.has_copy_of(own.run) else -1
     if not (isinstance(answer, wire.Status) and looking.can_be_joined(theirs := answer.group)):
         return -1
     goes_on = line_of(theirs.origin) == line_of(own.origin) and succeeds(theirs.origin, own.origin)

@@ -86,6 +86,10 @@ class Candidate(Message, frozen=True):
     told: Text = ""
     """Who has lately said that a person has told it to found."""
 
+    def has_copy_of(self, run: str) -> bool:
+        """A holder's ballot has none, since it could not found from it."""
+        return self.run == run and bool(self.copy_bytes or not self.ballot or self.ballot.has_copy)
+
 
 class Offer(msgspec.Struct, frozen=True):
     """A trainer that has no note offers to found the run that follows this one."""

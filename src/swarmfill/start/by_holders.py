@@ -118,8 +118,8 @@ def _obstacle(
         )
     chosen = sorted({_name(each.ballot.note.voted_for) for each in holders if each not in free})
     return (
-        f"the holders have voted for {' and '.join(chosen)}, and no run of that answers. If it is "
-        f"gone for good, and has trained nothing that you want, {RESTORE}"
+        f"the holders have voted for {' and '.join(chosen)}, whose run has yet to answer. Only if "
+        f"that is gone for good, and has trained nothing that you want, {RESTORE}"
     )
 
 

@@ -66,7 +66,9 @@ def decide(facts: Facts, voter: Voter) -> Vote | Right | Refuse:
     reason = obstacle or _refusal(facts.answers) + _reason(voter)
     is_news = obstacle or facts.now_s - facts.since_s > _QUIET_S
     warning = f"Still waiting: {reason}." if is_news else ""
-    if facts.now_s >= max(early_until, yields_until, voter.nominated_at_s) + facts.wait_s:
+    is_needed = note.carries and note.is_open and facts.copy_bytes  # Spot machines may take hours.
+    waits_from_s = max(early_until, yields_until, voter.nominated_at_s)
+    if facts.now_s >= waits_from_s + facts.wait_s and not is_needed:
         return Refuse(error=NoRunFound(reason), warning=warning)
     return Vote(pause_s=_PAUSE_S, is_last=has_won, reason=_reason(voter), warning=warning)
 
@@ -139,8 +141,8 @@ def _reason(voter: Voter) -> str:
         )
     if "#" in note.voted_for:
         return (
-            f"this holder has voted for {note.voted_for.partition('#')[0]}, and no run of that "
-            f"answers. If no trainer can get {note.quorum} votes any more, {by_holders.RESTORE}"
+            f"this holder has voted for {note.voted_for.partition('#')[0]}, whose run has yet to "
+            f"answer. If no trainer can get {note.quorum} votes any more, {by_holders.RESTORE}"
         )
     if note.carries:
         return "no trainer has founded the next run yet. Start one, even with an empty disk"

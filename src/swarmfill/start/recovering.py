@@ -26,7 +26,9 @@ async def descent_of_recovery(
     _, answers = await looking.glance(addresses, credentials, lambda _: False)
     waiters, states = looking.waiters_in(answers), looking.states_in(answers)
     shared = any(each.run == stopped.run for each in notes.shared(config).values())
-    votes = any(isinstance(x, wire.Candidate) and _follows(x, stopped) for x in answers.values())
+    votes = any(
+        isinstance(x, wire.Candidate) and x.has_copy_of(stopped.run) for x in answers.values()
+    )
     is_saved = notes.shared_copy_step(config, stopped.run) >= 0
     if votes or is_saved or has_ended(stopped, waiters):
         require_no_handover(Stage.ENDED, False)
@@ -42,9 +44,3 @@ async def descent_of_recovery(
         f"and the job goes on from that. To give it up instead, pass `--from {stopped.name}`. "
         "Nothing was changed."
     )
-
-
-def _follows(candidate: wire.Candidate, stopped: GroupStatus) -> bool:
-    if candidate.ballot:
-        return candidate.ballot.has_copy_of(stopped.run)
-    return candidate.run == stopped.run

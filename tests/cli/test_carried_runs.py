@@ -1,0 +1,61 @@
+"""Real workers whose stable standbys carry the run while every trainer is replaced."""
+
+import re
+import shutil
+
+import pytest
+
+from tests.cli.handovers import PROGRAM, entered
+from tests.cli.site import eventually
+from tests.ports import free_address
+
+HOLDERS, OLD, NEW = ("p", "q", "r"), ("a", "b", "c"), ("x", "y", "z")
+
+
+@pytest.fixture
+def fleet(site):
+    site.issue(*HOLDERS)
+    assert not site.run("cert", "issue", "spot", "spot", "--pool", "--authority=run").exit_code
+    for name in (*OLD, *NEW):
+        shutil.copytree(site.folder / "spot", site.folder / name)
+    for name in HOLDERS:
+        (site.folder / name / "spare").touch()
+    (site.folder / "a/found").touch()
+    site.program = ["-c", PROGRAM.replace("1 << 20", "3 << 20")]  # Several pieces on several links.
+    site.addresses = {name: free_address() for name in (*HOLDERS, *OLD, *NEW)}
+    return site
+
+
+def start(site, *names, via):
+    for name in names:
+        own = {"stable": "true", "handover_folder": "kept"} if name in HOLDERS else {}
+        site.launch(name, neighbors=site.addresses[via], listen=site.addresses[name], **own)
+
+
+def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
+    start(fleet, *OLD, via="a")
+    fleet.logged("a", "trains with 3")
+    refused = fleet.run("handover", "a", "--yes")
+    assert refused.exit_code == 1 and "That needs a stable holder or standby" in refused.stderr
+    start(fleet, *HOLDERS, via="a")
+    eventually(
+        lambda: {*HOLDERS} <= {*fleet.members("a")} and not any(fleet.members("a", "lagging"))
+    )
+    result = fleet.run("handover", "a", "--yes")
+    step = int(re.search(r"(?s)ended at step (\d+).*even with empty disks", result.stdout)[1])
+    for name in (*OLD, *HOLDERS):
+        assert fleet.jobs[name].wait() == 1
+
+    copy = next((fleet.folder / "p/kept").rglob("*.safetensors"))
+    copy.write_bytes(copy.read_bytes()[:-1] + b"?")
+    start(fleet, "p", *NEW, via="p")
+    for name in NEW:
+        fleet.logged(name, r"it needs 1 more of the holders [qr], [qr]\. Start them")
+    start(fleet, "q", via="p")
+    for name in NEW:
+        fleet.logged(name, "trains with 3")
+    founders = [name for name in NEW if entered(fleet, name)[2] == "founder"]
+    assert len(founders) == 1 and entered(fleet, founders[0])[1] == step
+    start(fleet, "r", via="p")
+    eventually(lambda: {*HOLDERS} <= {*fleet.members("x")})
+    assert len({fleet.status(name)["group"]["run"] for name in (*NEW, *HOLDERS)}) == 1
