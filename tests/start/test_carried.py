@@ -13,7 +13,8 @@ from tests.start.fleet import Fleet, upgrades
 from tests.start.story import crash_at_each_write, play, seeds
 
 UPGRADE = "hands_over_unattended", "replaces_all", "settles"
-SEED = 0
+SEED = 6
+"""Two trainers and three holders, of which some save their copies."""
 
 
 @pytest.mark.parametrize("seed", seeds("0:8"))
