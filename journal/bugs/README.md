@@ -427,6 +427,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A holder did not write its checkpoint at a handover](holder-saves-nothing-at-a-handover.md) | Fixed |
 | 2 | [A holder's first save could keep it from applying any update](holders-first-save-blocks-its-updates.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
+| 2 | [A kill just before the founding lost a person's choice of checkpoint](kill-loses-the-word-to-found.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
 | 2 | [A late save to a bucket returned a URL that was not there](late-saves-url-was-missing-once.md) | Fixed |
