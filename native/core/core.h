@@ -294,6 +294,8 @@ PyObject *copy_floats(PyObject *module, PyObject *args);
 PyObject *accept_stream(PyObject *module, PyObject *fd);
 PyObject *set_pace(PyObject *module, PyObject *rate);
 PyObject *cede_pace(PyObject *module, PyObject *args);
+PyObject *steps_backlog(PyObject *module, PyObject *unused);
+PyObject *give_way(PyObject *module, PyObject *blocks);
 PyObject *ceded_total(PyObject *module, PyObject *unused);
 PyObject *memory_file(PyObject *module, PyObject *unused);
 PyObject *remap(PyObject *module, PyObject *args);

@@ -45,7 +45,7 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     while (*place && !remainder && !overtakes(made, *place) && !(self->end.urgent && is_of_earlier_sum(made, *place)))
         place = &(*place)->later;
     made->later = *place, *place = made;
-    self->queued += made->blocks;
+    count_queued(self, made->blocks);
     bool allowed = self->taken_bytes < self->allowed_bytes; /* Or a hundred threads would wake for nothing. */
     pthread_mutex_unlock(&threads->lock);
     (allowed ? pthread_cond_broadcast : pthread_cond_signal)(&threads->work);
@@ -76,7 +76,7 @@ static PyObject *outlet_recall(Outlet *self, PyObject *args) {
     pthread_mutex_lock(&self->end.threads.lock);
     for (Shipment *each = self->shipments; each; each = each->later) {
         if (each->serial != serial) continue;
-        self->queued -= each->blocks - each->next;
+        count_queued(self, -(long long)(each->blocks - each->next));
         each->next = each->blocks;
     }
     pthread_mutex_unlock(&self->end.threads.lock);
@@ -98,8 +98,12 @@ static PyObject *outlet_shipped(Outlet *self, PyObject *unused) {
     if (!serials) return NULL;
     pthread_mutex_lock(&threads->lock);
     for (Shipment *each; (each = *link);) {
-        if (each->senders || (each->next < each->blocks && !threads->stopping)) link = &each->later;
-        else *link = each->later, each->later = done, done = each;
+        if (each->senders || (each->next < each->blocks && !threads->stopping)) {
+            link = &each->later;
+            continue;
+        }
+        count_queued(self, -(long long)(each->blocks - each->next));
+        *link = each->later, each->later = done, done = each;
     }
     pthread_mutex_unlock(&threads->lock);
     for (Shipment *later; done; done = later) {
@@ -144,6 +148,7 @@ static PyObject *outlet_new(PyTypeObject *type, PyObject *args, PyObject *keywor
 
 static void outlet_dealloc(Outlet *self) {
     end_finish(&self->end);
+    if (is_own(self->end.threads.generation)) count_queued(self, -(long long)self->queued);
     for (Shipment *each = self->shipments, *later; each && is_own(self->end.threads.generation); each = later) {
         later = each->later;
         shipment_free(each);

@@ -40,7 +40,7 @@ typedef struct Outlet {
     atomic_int width;            /* How many streams are to send. */
     int active;                  /* How many do. */
     _Atomic double rate, free_at; /* A rate of 0 is no limit. */
-    _Atomic double padded_until;
+    _Atomic double padded_until, slipped_at;
     _Atomic uint64_t sent_bytes;
     uint64_t window_bytes;               /* So many may be taken and not yet acknowledged. */
     uint64_t allowed_bytes, taken_bytes; /* In all. The first follows from the window. */
@@ -65,6 +65,8 @@ double handicap_s(int fd);
 double pace_rate(void); /* 0 while there is no limit. */
 void keep_pace(Outlet *outlet, size_t bytes, double own_rate); /* Waits for their turn. */
 void pace_reset(void);
+void count_queued(Outlet *outlet, long long blocks); /* Needs the threads' lock. */
+bool await_steps(Outlet *outlet); /* Waits while the steps have a backlog. True if one block may slip through. */
 
 /* window.c */
 uint64_t unacknowledged_bytes(ThreadSet *threads);

@@ -12,6 +12,10 @@ static _Atomic double ceded_s;
 static double ceded_until; /* Under the GIL, as is the count. */
 static unsigned long long ceded_bytes;
 
+/* The blocks that the steps' streams have yet to take, and how many of them hold up all others. */
+static atomic_llong backlog, most_backlog = LLONG_MAX;
+static const double SIGN_OF_LIFE_S = 0.2; /* So often an outlet sends all the same, or it would seem to hang. */
+
 static double pace_now(void) { return now_s() - ceded_s; }
 
 /* When a block may go that takes so long. Time in which none was sent is not saved up. */
@@ -50,7 +54,34 @@ PyObject *ceded_total(PyObject *module, PyObject *unused) { return PyLong_FromUn
 
 double pace_rate(void) { return rate; }
 
-void pace_reset(void) { rate = 0; }
+void pace_reset(void) {
+    rate = 0;
+    backlog = 0;
+    most_backlog = LLONG_MAX;
+}
+
+void count_queued(Outlet *outlet, long long blocks) {
+    outlet->queued += blocks;
+    if (outlet->end.urgent) backlog += blocks;
+}
+
+PyObject *steps_backlog(PyObject *module, PyObject *unused) { return PyLong_FromLongLong(GREATER(backlog, 0)); }
+
+PyObject *give_way(PyObject *module, PyObject *blocks) {
+    long long most = blocks == Py_None ? LLONG_MAX : PyLong_AsLongLong(blocks);
+    if (PyErr_Occurred()) return NULL;
+    most_backlog = most;
+    Py_RETURN_NONE;
+}
+
+bool await_steps(Outlet *outlet) {
+    while (backlog > most_backlog && !outlet->end.threads.stopping) {
+        double now = now_s(), then = outlet->slipped_at;
+        if (now - then > SIGN_OF_LIFE_S && atomic_compare_exchange_strong(&outlet->slipped_at, &then, now)) return true;
+        sleep_s(4 * UNSENT_S);
+    }
+    return false;
+}
 
 void keep_pace(Outlet *outlet, size_t bytes, double own) {
     const ThreadSet *threads = &outlet->end.threads;

@@ -40,7 +40,7 @@ static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
         if (!has_landed(each, each->next)) turn->bytes += block_size(each->data.len, each->next);
     self->taken_bytes += turn->bytes;
     each->senders++;
-    self->queued -= turn->count;
+    count_queued(self, -(long long)turn->count);
     return true;
 }
 
@@ -155,7 +155,8 @@ void outlet_serve(End *end, Stream *stream) {
             open = stream_confirm(stream);
         } else if (end->urgent && end->threads.count > 1 && is_recovering(events.fd)) {
             sleep_s(RECOVERY_S); /* Every member would wait for the blocks that it took. */
-        } else if (next_turn(self, events.fd, most, early || pads ? &until : NULL, &active, &turn)) {
+        } else if (next_turn(self, events.fd, active && !early && !end->urgent && await_steps(self) ? 1 : most,
+                             early || pads ? &until : NULL, &active, &turn)) {
             if (end->urgent && now_s() - asked_at > (rtt_s < FAR_S ? PAUSE_S : FAR_PAUSE_S)) restart_bbr(events.fd);
             double rate = follow_pace(self, events.fd, rtt_s < FAR_S && !end->urgent, &paced); /* A sum's rate is per stream. */
             /* No other stream can take these blocks any more, so the kernel gets them at one go. */

@@ -97,6 +97,12 @@ def cede_pace(size_bytes: int, link_rate: float = 0.0, /) -> float:
     """Under a limit, holds the outlets up while so much else is sent, unless that goes over a link
     which is far faster than the limit. Returns how long what was ceded before still needs."""
 
+def steps_backlog() -> int:
+    """The blocks that are queued in all outlets that were hastened."""
+
+def give_way(most_backlog: int | None, /) -> None:
+    """Other outlets send only a sign of life while that backlog is larger. None ends this."""
+
 def ceded_total() -> int:
     """In bytes, since the process began."""
 

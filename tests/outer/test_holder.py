@@ -1,6 +1,7 @@
 """`swarmfill hold` and `swarmfill.follow`, on running groups."""
 
 import contextlib
+import functools
 import itertools
 import re
 import signal
@@ -14,6 +15,7 @@ import swarmfill
 from swarmfill.outer.holder import Holder
 from swarmfill.torch import DiLoCo
 from swarmfill.transfer import Puller
+from swarmfill.transfer.fetch import puller
 from tests.cli.site import eventually
 from tests.outer.holding import Model, Run, build, kill
 from tests.torch.conftest import one_thread as one_thread
@@ -71,6 +73,8 @@ def test_a_joiner_finds_a_holder_that_it_was_not_given(run, monkeypatch):
     founder.train()
     dialled, dial = [], Puller._dial
     monkeypatch.setattr(Puller, "_dial", lambda self, at: dialled.append(at) or dial(self, at))
+    # A state as small as this one would not pay for a second source.
+    monkeypatch.setattr(puller, "Terms", functools.partial(puller.Terms, source_bytes=1))
     run.trainer("w1", "w0").train()
     assert run.addresses["h0"] in {each.partition("#")[0] for each in dialled}
 

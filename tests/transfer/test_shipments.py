@@ -209,6 +209,31 @@ def test_an_inlet_rings_once_at_its_mark_and_when_a_stream_breaks(ends):
         inlet.stop()
 
 
+def test_blocks_give_way_to_a_backlog_of_the_steps_but_for_a_sign_of_life(ends):
+    (outlet, inlet), steps = ends, _native.Outlet(bytes(_native.KEY_BYTES))
+    target, before = expect(inlet, len(CONTENT), len(OTHER)), _native.steps_backlog()
+    steps.hasten()
+    ship(steps, CONTENT)  # It has no streams, so this stays queued.
+    assert _native.steps_backlog() == before + 41
+    try:
+        _native.give_way(before + 40)
+        ship(outlet, CONTENT)  # Streams that were idle take one turn before they notice.
+        ship(outlet, OTHER, 1, shard=1)
+        time.sleep(0.1)
+        sent_bytes = counters(inlet).whole_bytes
+        wait_until(lambda: counters(inlet).whole_bytes > sent_bytes)
+        assert not target.is_full()
+        steps.recall(0)
+        assert _native.steps_backlog() == before
+        wait_until(target.is_full)
+    finally:
+        _native.give_way(None)
+    ship(steps, CONTENT)
+    steps.stop()
+    steps.shipped()
+    assert _native.steps_backlog() == before
+
+
 def test_bad_sinks_and_tables_are_refused(ends):
     outlet, inlet = ends
     target = expect(inlet, 10, number=2)

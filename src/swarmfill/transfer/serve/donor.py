@@ -17,6 +17,7 @@ import msgspec
 from swarmfill import _native, shortage
 from swarmfill.bulk.flow import FEW_STREAMS
 from swarmfill.bulk.pacer import Pacer, Path
+from swarmfill.bulk.precedence import Precedence
 from swarmfill.errors import ProtocolError
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
@@ -87,7 +88,7 @@ class Donor:
         self._pages: shared.Pages | None = None
         self._closed_bytes = self._sent_by_tick = 0
         self._rates: deque[float] = deque(maxlen=_RATE_TICKS)
-        self._pacer = Pacer()
+        self._pacer, self._precedence = Pacer(), Precedence()
         self._ticked_at = 0.0
         self._settling = Coalesced(self._settle)
         self._closed = asyncio.Event()
@@ -307,18 +308,22 @@ class Donor:
         server.arriving = self._listener.handshakes(Service.TRANSFER)
         if self._group:  # Otherwise there is no step traffic to make room for.
             paths: dict[Hashable, Path] = {each: Path(*each.path()) for each in served}
-            self._pacer.observe(now, paths, _native.ceded_total(), self._own_queue_s(len(paths)))
+            own_queue_s, pings_queue_s = self._queues_s(len(paths))
+            self._pacer.observe(now, paths, _native.ceded_total(), own_queue_s)
+            self._precedence.observe(now, _native.steps_backlog(), pings_queue_s)
             _native.set_pace(self._pacer.rate)
+            _native.give_way(self._precedence.most_backlog if paths else None)
 
-    def _own_queue_s(self, joiners: int) -> float:
-        """The most of the queue on the joiners' paths that is this donor's to drain."""
+    def _queues_s(self, joiners: int) -> tuple[float, float]:
+        """The most of the joiners' queue that is this donor's to drain, and what its steps meet."""
         if not joiners or not isinstance(self._group, Sounded):
-            return math.inf
+            return math.inf, 0.0
         queue_s = self._group.queue_s()
+        known_s = queue_s if queue_s < math.inf else 0.0
         if self._membership.run() is None:  # Its own pull holds the answers up.
-            return queue_s if queue_s < math.inf else 0.0
+            return known_s, 0.0
         # A lone joiner's link has its updates too.
-        return queue_s if joiners > 1 or self._group.slicing() else math.inf
+        return queue_s if joiners > 1 or self._group.slicing() else math.inf, known_s
 
 
 def _is_slow(rates: list[float]) -> bool:
