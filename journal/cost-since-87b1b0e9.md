@@ -21,4 +21,14 @@ python benchmarks/join/joins.py --hosts tuned generated.json
 | ... p95, ms | 502, 698, 667 | 546, 556, 486 |
 | ... most training lost to a join, ms | 39, 52, 97 | **112, 95, 106** |
 
-**Result.** Joins and steps take as long as before. The worst of ten small joins may cost the group about 50 ms more. The ranges just overlap, and the cause has not been traced. The changes were timed only together.
+**Result.** Joins and steps take as long as before. The worst of ten small joins may cost the group about 50 ms more. The ranges just overlap. The changes were timed only together.
+
+**The worst join's cost, traced.** A step waits if it becomes ready while a record that admits or removes a member is being voted on. In the simulator, 12 members in four regions
+had a join, a leave or both at 24 moments of a step. Most moments cost nothing, and the two versions lost the same at almost every one.
+
+| ms lost: mean; worst | 87b1b0e9 | 8730b53f |
+| --- | --- | --- |
+| a member leaves | 4; 51 | 4; 50 |
+| a join and a leave together | 8; 80 | 7; 80 |
+
+So the protocol has not become dearer. The scenario starts its joins at fixed times, and whether one of its ten meets a step depends on how long that join takes, to within about 50 ms.

@@ -14,3 +14,64 @@
 
 A joiner that has been passed on asks one member at a time, with a growing and random wait between them. Otherwise all would dial all.
 Repairs and checkpoints take no seat, and never wait for one.
+
+## Waiting
+
+A joiner waits for as long as some member says that it is busy. If the run exists and its members are silent, or the group that it has reached
+has no majority, it tries again for ten minutes. A silent death looks the same as a cut, so this wait can be in vain. It ends at once if one of those addresses answers
+for another run, and each try also asks the configured neighbors, which may have become members since.
+
+The first form lacked both rules, and 9 of 4,400 simulated runs had a joiner that waited for the dead. The simulator's operator now restarts a joiner that knows nobody alive.
+
+A test of a cut that heals showed a wrong guess. The joiner's source had fallen behind too and sent nothing, which passed for a link too slow ever to keep up. A rate of zero now proves nothing.
+
+## The leader
+
+Every joiner has a link to the leader until it has a rank, so the leader's cost for each must not grow with the crowd.
+
+| cause | change |
+| --- | --- |
+| Each heartbeat worked out its learner's turn among all learners. That took 10 of the founder's 24 s of polls, for 250 simulated workers under the profiler. | The learners are sorted once in a poll. |
+| Each member knocked at every voter half a second after its admission. | A crowd spreads its knocks, to about 20 a second for each voter. |
+| In a large step, each message cost a description of the group. | [Its own entry](bugs/crowd-swamps-the-voters.md) has that. |
+
+## 1,000 real workers
+
+The question for real machines was whether one founder can let 1,000 in, since 32 cores hold about 580. `benchmarks/crowd` ran on 40 machines of 4 cores, in four regions
+30 to 80 ms apart. Every worker listed only the founder, and 2% were replaced in each minute. Each column is one run, and the two had different hosts. In the second the founder's machine had 5 workers and not 25.
+
+| seconds until | 3e5f62d2: half; 90%; last | eac0f800 |
+| --- | --- | --- |
+| it has a donor | 25.4; 37.8; 39.7 | 8.1; 12.9; 24.9 |
+| it is a member | 26.7; 39.6; 42.0 | 11.5; 19.4; 26.2 |
+| its gradient has counted | 27.6; 42.7; 44.5 | 18.3; 21.5; 27.4 |
+| a replacement is a member, from its own call | 0.69; 0.90; 1.11 | 0.71; 0.93; 1.53 |
+| `status` | 3.9 to 6.2 | 2.6 to 3.0 |
+| time spent training afterwards | 99.5% | 87.1% |
+
+Nobody was refused, and all compared states were equal. The limit is about 8 s: a worker's start takes 0.8 core-seconds, or 5 s of these machines, and the
+crowd needs two more generations of 1.5 s. The machines were about 60% busy until 90% were in, and the workers mostly waited for the founder.
+
+In the first run a joiner needed 1.3 s once it had a donor. While it waited, it asked the founder for the whole status every five seconds, in search of a twin. It also compared
+revocations, and dialled the group's port twice. Those now wait until it is in, or are not repeated.
+
+In the second run the founder's sidecar was busy from 2 s to 26 s, half of it with handshakes. The last tenth were those that had lost their place in its queue, or had pulled again.
+Newcomers whose link to the leader was still queued took it for lost, and each dialled every voter. They now wait up to 8 s while their source vouches for the leader.
+All members also named the same seniors as witnesses, and each now begins its list after itself.
+
+Four starved hosts were last in most steps of the second run, whose small sums wait for everybody. That is the cause of the 87%.
+
+**`status`** made one handshake with each member, 64 at a time, across the regions. In a group of over 64 it now asks one member in about 30, which asks its neighbors.
+A silent member costs 0.7 s, and loading the command about 0.5.
+
+## What stands in the way
+
+One process has to shake hands with every joiner about four times: for the first contact, the sidecar's first link, the link to the leader and a knock. Listing several neighbors
+spreads the first two. To spread the others, newcomers would have to get their ranks through their parents, which was not built.
+
+## What was measured and left alone
+
+- **The sidecar's start** takes 142 ms of CPU at best: 14 for the interpreter, and about 60 for asyncio, uvloop, msgspec and what they import. The rest is flat over 170 modules. The largest
+  item is msgspec's reading of annotations, at a seventh. `prepare` hides all of it, and a fork of the trainer [stays rejected](after-the-last-byte.md).
+- **A member's steps** cost its sidecar 12.6 ms each on a busy machine, in 23 wake-ups. Its 11 polls take a third of that. In half of a pile-up, polls were a fifth of the
+  sidecars' time, handshakes and records a seventh, and no other item reached a tenth.

@@ -164,9 +164,15 @@ def test_a_rounds_update_is_kept_for_a_learner_through_the_roll_calls_that_follo
 
 def test_the_time_after_a_refusal_is_not_taken_for_a_slow_link():
     measured = pace.LearnerPace(None)
-    measured._announced += ((n, pace._Count(n / 10, 0, 0, n * 4_000_000)) for n in range(100))
+    measured._announced += ((n, pace._Count(n / 10, n, 0, n * 4_000_000)) for n in range(100))
     assert measured.overtaken(refused_at=0.1) is None
-    assert measured.overtaken(refused_at=10.0).carried == 0
+    assert measured.overtaken(refused_at=10.0).carried == pytest.approx(10)
+
+
+def test_nor_is_a_source_that_has_sent_nothing():
+    measured = pace.LearnerPace(None)
+    measured._announced += ((n, pace._Count(n / 10, 0, 0, n * 4_000_000)) for n in range(100))
+    assert measured.overtaken(refused_at=10.0) is None
 
 
 @pytest.mark.parametrize("cut_s", [1.4, 3.6])

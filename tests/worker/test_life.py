@@ -141,9 +141,11 @@ def test_links_that_cannot_carry_the_updates_are_not_tried_twice():
 
 def test_a_silent_group_refuses_the_join():
     world = World()
-    world.tell = lambda effect: None
+    world.tell, world.told = lambda effect: None, lambda kind: []  # No pull finds it admitted.
+    world.clock = lambda effect: sum(getattr(each, "timeout_s", 0) or 0 for each in world.seen)
     with pytest.raises(JoinRefused, match="silent"):
         world.run(Life().join())
+    assert 600 < world.clock(None) < 800
 
 
 def test_the_first_gradient_never_leaves_the_trainer():
