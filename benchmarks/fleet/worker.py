@@ -35,8 +35,11 @@ def main() -> None:
     add("--inner-steps", type=int, default=100, help="in a round, and so the number of parts")
     add("--step-s", type=float, default=0.4)
     add("--interface", default="eth0", help="the one whose traffic is counted")
+    add("--debug", action="store_true", help="log the details too")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(created).2f %(levelname)s %(message)s")
+    if options.debug:
+        logging.getLogger("swarmfill").setLevel(logging.DEBUG)
     config = swarmfill.Config.load()
     with recording(options.records) as record:
         record("start", at=time.time() - age_s())
