@@ -187,9 +187,12 @@ def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, byt
         "differ, and none has a majority" if finding.contested else "cannot confirm the newest"
     )
     trouble = trouble if lone else "are those of different programs"
-    order = sorted(
-        candidates, key=lambda held: (-held[0], min(each.seniority for each in candidates[held]))
-    )
+
+    def place(held: tuple[int, bytes]) -> tuple[int, bool, float]:
+        is_suspect = lone and any(each.is_suspect for each in candidates[held])
+        return -held[0], is_suspect, min(each.seniority for each in candidates[held])
+
+    order = sorted(candidates, key=place)
     listed = "; ".join(
         f"{', '.join(_label(each, lone) for each in candidates[held])} at step {held[0]}"
         for held in order
@@ -198,9 +201,8 @@ def _best(candidates: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, byt
     advice = f" An audit would choose {advised}'s." if advised else ""
     raise ChoiceNeeded(
         f"The survivors' states {trouble}: {listed}. Within a step, the state of the "
-        f"longest-serving proven member comes first.{advice} Choose one with `--from NAME`. "
-        "Nothing was "
-        "changed.",
+        f"longest-serving proven member comes first, unless it may be damaged.{advice} Choose one "
+        "with `--from NAME`. Nothing was changed.",
         advised,
     )
 

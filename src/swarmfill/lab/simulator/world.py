@@ -351,18 +351,19 @@ class World:
     @staticmethod
     def _choose_unadvised(live: list[Worker]) -> str | None:
         """The operator takes a state that two have trained to, of several such the longest-serving
-        proven member's, or else the one that most hold."""
+        proven member's, or else the one that most hold and that nobody suspects."""
         holders = [each for each in live if each.sidecar.donor.examine()]
         sound = [each for each in holders if each.defect != "apply"]
         trained = Counter(each.sidecar.donor.held for each in sound if each.proven)
         copies = Counter(each.sidecar.donor.held for each in sound)
         found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in sound]
 
-        def appeal(worker: Worker) -> tuple[bool, float, int, int]:
+        def appeal(worker: Worker) -> tuple[bool, float, bool, int, int]:
             held = worker.sidecar.donor.held
             places = (each.seniority for each in found if each.held == held)
             seniority = min(places) if trained[held] > 1 else 0
-            return trained[held] > 1, -seniority, copies[held], worker.step
+            is_suspect = any(each.is_suspect for each in found if each.held == held)
+            return trained[held] > 1, -seniority, not is_suspect, copies[held], worker.step
 
         best = max(sorted(holders, key=lambda each: each.misbuilt), key=appeal, default=None)
         return best.name if best else None
