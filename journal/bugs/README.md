@@ -334,6 +334,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [The simulator's judge took a worker that had left for one that was stopped](worker-stops-beside-two-right-copies.md) | Fixed |
 | 4 | [Under a small budget, a join waits for a slow checkpoint](join-waits-for-a-slow-checkpoint.md) | Open |
 | 4 | [`recover` asks a question that its operator lacks the facts to answer](simulated-operator-picks-the-wrong-state.md) | Fixed |
+| 4 | [`recover` offered a state that may be damaged before a sound one](damaged-state-is-offered-first.md) | Fixed |
 
 ## Operators
 
