@@ -40,6 +40,16 @@ def test_a_checked_joiner_applies_one_last_update_while_the_group_votes(backlog,
     assert (life.step, life.member) == (5 + backlog, True)
 
 
+@pytest.mark.parametrize("standby", [False, True])
+def test_a_checked_joiner_takes_its_seal_while_the_group_votes(standby):
+    world, life = RollingWorld(), Life()
+    world.check = lambda effect: None if world.news else effects.Checked(True)
+    world.fetch = lambda effect: None
+    world.run(life.join(standby))
+    order = [type(getattr(effect, "command", effect)) for effect in world.seen]
+    assert (events.Admit in order[: order.index(effects.Seal)]) != standby
+
+
 def test_a_replay_that_gives_other_bytes_is_never_admitted():
     world = World(snapshot=5, head=6)
     world.hash = lambda effect: b"other"

@@ -180,8 +180,9 @@ class Joining:
         is_proof = checked.applied and life.trained_step == life.step
         life.verification.matched(life.step, is_proof, audit=checked.logged)
         life.has_one_witness = checked.alone and len(witnesses) == 1 and not checked.logged
+        life.news += yield effects.Receive(0)  # An unread audit result may contradict the copy.
         is_firm = not (life.has_one_witness or life.member or life.verification.disputes)
-        if life.is_joining and self._is_entering and is_firm and life.backlog <= 1:
+        if life.is_joining and self._is_entering and is_firm and not life.news:
             # The witnesses have vouched for this state, so its seal is taken while the group votes.
             yield effects.Tell(events.Applied(life.step))
             yield effects.Tell(events.Admit())
