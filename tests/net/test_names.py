@@ -63,3 +63,11 @@ def test_an_answer_replaces_the_last_and_a_failure_of_the_servers_does_not(resol
         resolver.answers.put(answer)
         with pytest.raises(socket.gaierror):
             asyncio.run(hosts())
+
+
+def test_a_name_of_several_workers_leads_to_each_and_keeps_its_family_first():
+    four = [(socket.AF_INET, (f"127.0.0.{number}", 1)) for number in (1, 2, 3)]
+    six = socket.AF_INET6, ("::1", 1, 0, 0)
+    orders = [names.shuffled([four[0], six, *four[1:]]) for _ in range(200)]
+    assert {order[0] for order in orders} == {*four}
+    assert all({*order[:3]} == {*four} and order[3:] == [six] for order in orders)

@@ -108,6 +108,11 @@ class Run:
 
     def holder(self, name, via, *arguments, **settings):
         """Returns its process once it holds the state."""
+        process = self.start_holder(name, via, *arguments, **settings)
+        assert process.stdout.readline().startswith("Holding ")
+        return process
+
+    def start_holder(self, name, via, *arguments, **settings):
         settings |= {"credentials": self._credentials[name], "listen": self.addresses[name]}
         process = subprocess.Popen(
             [sys.executable, "-c", WITHOUT_TORCH, "hold", self.addresses[via], *arguments],
@@ -118,7 +123,6 @@ class Run:
         )
         self._stack.enter_context(process)
         self._stack.callback(process.kill)
-        assert process.stdout.readline().startswith("Holding ")
         return process
 
     def command(self, *words):
