@@ -3,8 +3,10 @@
 import re
 import shutil
 
+import numpy as np
 import pytest
 
+import swarmfill
 from tests.cli.handovers import PROGRAM, entered
 from tests.cli.site import eventually
 from tests.ports import free_address
@@ -51,6 +53,7 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
     start(fleet, "p", *NEW, via="p")
     for name in NEW:
         fleet.logged(name, r"it needs 1 more of the holders [qr], [qr]\. Start them")
+    fleet.logged("x", "it waits for a trainer to found the run after a handover")
     start(fleet, "q", via="p")
     for name in NEW:
         fleet.logged(name, "trains with 3")
@@ -59,3 +62,22 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
     start(fleet, "r", via="p")
     eventually(lambda: {*HOLDERS} <= {*fleet.members("x")})
     assert len({fleet.status(name)["group"]["run"] for name in (*NEW, *HOLDERS)}) == 1
+
+
+def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet):
+    start(fleet, *OLD, "p", via="a")
+    eventually(lambda: fleet.run("status", "a").exit_code == 0 and "p" in fleet.members("a"))
+    fleet.logged("a", "trains with 3")
+    state, ended = {"steps": np.zeros(1), "weights": np.zeros(3 << 20)}, []
+
+    def hand_over(_):
+        if not ended:
+            ended.append(fleet.run("handover", "a", "--yes", "--wait=0").stdout)
+            assert [fleet.jobs[name].wait() for name in (*OLD, "p")] == [1] * 4
+            start(fleet, "p", via="a")
+            eventually(lambda: "waits" in fleet.run("pull", "file", "p").stderr)
+
+    own = {"listen": fleet.addresses["x"], "neighbors": [fleet.addresses["p"]]}
+    config = swarmfill.Config(credentials="spot", **own)
+    with swarmfill.join(state, id, config, on_progress=hand_over) as worker:
+        assert f"ended at step {worker.step}." in ended[0] and state["steps"] == worker.step

@@ -275,7 +275,7 @@ class Job:
         def join(config, start):
             linger()
             if not (self.live and {*self.live.members} - self.machines[name].cut_off):
-                if self.holders:
+                if self.holders and self.dice.random() < 0.7:  # Or its pull was cut short.
                     start.on_no_run()
                 raise swarmfill.JoinRefused("there is no run")
             self._enter(name, self.live)

@@ -14,7 +14,7 @@ from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.descent import Descent, Origin
-from swarmfill.errors import ConfigError, CredentialsError, LayoutMismatch
+from swarmfill.errors import ConfigError, CredentialsError, JoinRefused, LayoutMismatch
 from swarmfill.net import files
 from swarmfill.net.link import OtherRelease
 from swarmfill.start import notes, threads
@@ -86,20 +86,7 @@ def enter(config: Config, ways: Ways) -> Any:
             step=ways.founds_at, can_found=bool(ways.found), is_spare=is_spare
         )
         runner = Runner(config, call, ways.means._replace(checkpoint=declared.checkpoint))
-        action, misfit = runner.settle(), None
-        while isinstance(action, Join):
-            _use_up(declared.word)
-            try:
-                return _join(config, ways, runner, action)
-            except Carried:
-                misfit = None
-            except (LayoutMismatch, OtherRelease) as error:
-                if misfit:
-                    raise
-                misfit = Misfit(action, error)
-            action = runner.settle(misfit)
-        start = dataclasses.replace(action.start, word=declared.word)
-        return _found(config, ways, runner, dataclasses.replace(action, start=start))
+        return _enter(config, ways, runner, declared.word)
     finally:
         declared.end()
 
@@ -121,6 +108,33 @@ def _use_up(word: Path | None) -> None:
     if word:
         word.unlink(missing_ok=True)
         files.sync(word.parent)  # Or a power cut could bring it back.
+
+
+def _enter(config: Config, ways: Ways, runner: Runner, word: Path | None) -> Any:
+    """A join that a handover has cut short, or that comes just after one, starts again."""
+    action, misfit, has_changed = runner.settle(), None, False
+    try:
+        while isinstance(action, Join):
+            _use_up(word)
+            try:
+                return _join(config, ways, runner, action)
+            except Carried:
+                misfit = None
+            except JoinRefused as refusal:
+                if not runner.finds_holders():
+                    raise
+                misfit, has_changed = None, has_changed or refusal.state_changed
+            except (LayoutMismatch, OtherRelease) as error:
+                if misfit:
+                    raise
+                misfit = Misfit(action, error)
+            action = runner.settle(misfit)
+    except JoinRefused as refusal:
+        if has_changed and not refusal.state_changed:
+            raise type(refusal)(refusal.reason, True) from refusal
+        raise
+    start = dataclasses.replace(action.start, word=word)
+    return _found(config, ways, runner, dataclasses.replace(action, start=start))
 
 
 def _found(config: Config, ways: Ways, runner: Runner, action: Found) -> Any:

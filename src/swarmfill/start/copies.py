@@ -21,10 +21,12 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service, connect
 from swarmfill.ops import wire
 from swarmfill.start import threads
+from swarmfill.transfer import wire as transfer
 
 _LINKS, _AHEAD = 8, 2
 """One connection cannot fill a far link."""
 _PATIENCE_S = 60.0
+_WAITING = "it waits for a trainer to found the run after a handover"
 _ANSWERS = msgspec.msgpack.Decoder(wire.Piece)
 _REQUESTS = msgspec.msgpack.Decoder(wire.AskCopy)
 
@@ -36,6 +38,16 @@ async def serve(link: Link, request: wire.AskCopy, path: Path) -> None:
         link.send(wire.Piece(), await threads.in_background(read))
         async with asyncio.timeout(_PATIENCE_S):
             request, _ = await link.receive(_REQUESTS)
+
+
+async def decline_pull(link: Link) -> None:
+    """Or a joiner or an operator could only tell that this port hangs up."""
+    while True:
+        async with asyncio.timeout(transfer.SILENCE_S):
+            request, _ = await link.receive(transfer.REQUESTS)
+        if isinstance(request, transfer.Open):
+            link.send(transfer.Refused(request.session, _WAITING))
+            return
 
 
 async def fetch(

@@ -118,13 +118,17 @@ class Runner:
         self._learn(carried=None)
         return action
 
+    def finds_holders(self) -> bool:
+        """For a join that has found no run, or lost it. If so, the start must be settled again."""
+        if not (self._facts.may_offer and self._config.neighbors):
+            return False
+        look = looking.glance(self._config.neighbors, self.credentials, looking.can_be_joined)
+        members, answers = threads.run(look)
+        return not members and self._hear_of_holders(answers)
+
     def look_for_holders(self) -> None:
-        """For a join that has found no run. After `Carried`, the start must be settled again."""
-        if self._facts.may_offer:
-            look = looking.glance(self._config.neighbors, self.credentials, looking.can_be_joined)
-            members, answers = threads.run(look)
-            if not members and self._hear_of_holders(answers):
-                raise Carried
+        if self.finds_holders():
+            raise Carried
 
     def _hear_of_holders(self, answers: looking.Answers) -> bool:
         config, facts = self._config, self._facts
@@ -290,6 +294,8 @@ class Runner:
         assert self._means.listen
         listener = port.enter_context(self._means.listen(self._config))
         port.callback(listener.close)
+        if isinstance(self._facts.doing, Vote) and self._facts.note and self._facts.note.carries:
+            listener.handle(Service.TRANSFER, copies.decline_pull)
         listener.handle(Service.STATUS, self._serve)
         listener.start()
 

@@ -98,7 +98,7 @@ class Fetching:
                 self._sidecar.require_alive()
                 log.warning("Waiting %.0f s more for a founder: %s.", left_s, refusal.reason)
                 self.release()
-                if pull.run is None:
+                if self._life.is_joining:
                     self.on_no_run()
             else:
                 if loaded.root is not None:
