@@ -31,6 +31,7 @@ The copy travels as a file over eight links of the status service, into a file t
 both ends to have one layout, and the holders' files differ in their headers. One copy is sent once for each upgrade, so that was left.
 
 A plain `join` asks nobody first, since that would cost every join a round trip. It looks for holders only when a pull has found no run, which takes 10 s. An upgrade is longer by that.
+It also looks after a refusal. An independent test, by a model, had found that a joiner whose run ended under its pull gave up beside waiting holders.
 
 ## The check
 

@@ -52,6 +52,6 @@ def test_an_upgrade_outlasts_a_crash_at_each_write(seed, tmp_path, caplog):
 )
 def test_the_stories_notice_a_missing_safeguard(fault, tmp_path, caplog, monkeypatch):
     monkeypatch.setattr(*fault)
-    with pytest.raises(AssertionError, match="second run"):
+    with pytest.raises(AssertionError, match=r"second run|behind"):
         for seed in range(100):
             play(tmp_path / f"{seed}", caplog, seed, False, upgrades(seed), kind=Fleet)
