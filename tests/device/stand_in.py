@@ -9,6 +9,7 @@ import ctypes
 import functools
 import threading
 import weakref
+from typing import ClassVar, NamedTuple
 
 import torch
 import xxhash
@@ -35,6 +36,10 @@ class StandIn(devices.Device):
         self._own = threading.local()
         self.kernel = self.hash_blocks
 
+    def pin(self, memory):
+        Bus.pinned.append(span := range(memory.data_ptr(), memory.data_ptr() + memory.nbytes))
+        return functools.partial(Bus.pinned.remove, span)
+
     def copy(self, to, source):
         if to.is_cpu:  # What was there may be gone at any moment.
             to.fill_(0xEE)
@@ -60,6 +65,28 @@ class _Mark:
     def synchronize(self):
         while self._copies:
             torch.Tensor.copy_(*self._copies.pop(0))
+
+
+class Bus:
+    """While `log` is a list, it gets each copy between the host and the device."""
+
+    pinned: ClassVar = []
+    log = None
+
+    @classmethod
+    def note(cls, source, to):
+        if cls.log is not None and source.is_cpu != to.is_cpu:
+            host, own = (source, to) if source.is_cpu else (to, source)
+            is_pinned = any(host.data_ptr() in span for span in cls.pinned)
+            cls.log.append(Crossing(to.is_cpu, own.nbytes, is_pinned, source.dtype != to.dtype))
+
+
+class Crossing(NamedTuple):
+    is_down: bool
+    size_bytes: int
+    is_pinned: bool
+    converts: bool
+    """PyTorch does that on the CPU, into new pages."""
 
 
 class Memory:
@@ -127,6 +154,7 @@ def _run(op, *args, **kwargs):
 
 
 def _copy(source, to, non_blocking=False):
+    Bus.note(source, to)
     _behind(to).copy_(_behind(source))
     return to
 

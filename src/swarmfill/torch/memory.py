@@ -199,8 +199,10 @@ def copy_values(target: torch.Tensor, values: torch.Tensor) -> None:
         to, source = HostViews([target, values]).buffers
         _native.copy_values(to, source, blocks.thread_count(target.nbytes))
         torch.autograd.graph.increment_version(target)
-    else:
+    elif target.dtype is values.dtype or target.is_cpu == values.is_cpu:
         target.copy_(values)
+    else:  # PyTorch would convert them on the CPU, into new pages.
+        target.copy_(values.to(target.device) if values.is_cpu else values.to(target.dtype))
 
 
 def extent_bytes(tensor: torch.Tensor) -> int:

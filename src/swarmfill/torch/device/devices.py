@@ -5,20 +5,25 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
+import logging
 import os
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol
 
 import torch
 
 from swarmfill.torch.device import hashing
 
+log = logging.getLogger(__name__)
+
 STAGE_BYTES = 256 << 20
 """Of a joiner. It holds 20 ms of a pull at 100 Gbps, for which the uploader may lack the GIL."""
 BOUNCE_BYTES = 32 << 20
 """A reader has two, and hashes one while the other fills."""
 
+_PORTABLE = 1
+"""`cudaHostRegisterPortable`."""
 _making = threading.Lock()
 
 
@@ -56,6 +61,10 @@ class Device:
     def pinned(self, size_bytes: int) -> torch.Tensor:
         return torch.empty(size_bytes, dtype=torch.uint8, device="cpu")
 
+    def pin(self, memory: torch.Tensor) -> Callable[[], object]:
+        """Lets the device copy straight from and to these host bytes. The result undoes that."""
+        return bool
+
     def meet(self) -> None:
         """Orders what this thread has asked, and will ask, with what the library's threads do."""
 
@@ -87,6 +96,16 @@ class Cuda(Device):
     def pinned(self, size_bytes: int) -> torch.Tensor:
         with torch.cuda.device(self.place):  # Or a new thread would open the first GPU too.
             return torch.empty(size_bytes, dtype=torch.uint8, device="cpu", pin_memory=True)
+
+    def pin(self, memory: torch.Tensor) -> Callable[[], object]:
+        runtime, owner = torch.cuda.cudart(), os.getpid()  # type: ignore[no-untyped-call]
+        with torch.cuda.device(self.place):
+            if error := int(runtime.cudaHostRegister(memory.data_ptr(), memory.nbytes, _PORTABLE)):
+                with contextlib.suppress(RuntimeError):  # The next kernel would raise the error.
+                    torch.ones(1, device=self.place)
+                log.warning("CUDA's error %d in pinning memory makes each sync slower.", error)
+                return bool
+        return lambda: os.getpid() == owner and runtime.cudaHostUnregister(memory.data_ptr())
 
     def meet(self) -> None:
         own, theirs = torch.cuda.current_stream(self.place), torch.cuda.default_stream(self.place)

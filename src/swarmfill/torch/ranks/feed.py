@@ -29,7 +29,7 @@ class Feed:
         # A thread may advance rank 0's at any moment, so it too loads from a mirror.
         self._mirror = copy.deepcopy(sampler) if node.leads else sampler
         self._sent = b""
-        self._take, self._load = node.task(self._take_state), node.task(self._load_own)
+        self._take, self._load = node.order(self._take_state), node.task(self._load_own)
         self.loader: Loader
         self.batch: Any = None
         """This rank's samples of the last batch that was loaded."""

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import mmap
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, ParamSpec, TypeVar
@@ -57,6 +58,10 @@ class Node:
         flat = torch.frombuffer(self._memory, dtype=torch.uint8, count=like.nbytes, offset=start)
         return view_of(flat.untyped_storage(), like.dtype, 0, like.shape, like.stride())
 
+    def take_pages(self, size_bytes: int) -> torch.Tensor:
+        self._taken_bytes += -self._taken_bytes % mmap.PAGESIZE
+        return self.take(torch.empty(size_bytes, dtype=torch.uint8, device="meta"))
+
     def call(self, name: str, given: Any, lead: Callable[[list[Any]], T]) -> T:
         """Rank 0 runs `lead` on what each has `given`. All get its result, or raise its error."""
         self._owner.require()
@@ -72,6 +77,21 @@ class Node:
             with self._in_step():
                 self._send("task", [number, arguments])
                 return [self._tasks[number](*arguments), *self._bodies()]
+
+        return everywhere
+
+    def order(self, work: Callable[P, T]) -> Callable[P, T]:
+        """Like `task`, but no rank answers, so rank 0 waits for none, and gets its own result.
+
+        It is for work on what is each rank's own. If that fails on any, the worker ends.
+        """
+        number = self._register(work)
+
+        def everywhere(*arguments: P.args, **_: P.kwargs) -> T:
+            self.await_others()
+            with self._in_step():
+                self._send("order", [number, arguments])
+                return work(*arguments)  # type: ignore[call-arg]
 
         return everywhere
 
@@ -150,9 +170,11 @@ class Node:
     def _follow(self, name: str, given: Any) -> Any:
         with self._in_step():
             self._send("call", [name, given])
-            while (message := self.links.receive(self._life)[0]).kind == "task":
+            while (message := self.links.receive(self._life)[0]).kind in ("task", "order"):
                 number, arguments = message.body
-                self._send("done", self._tasks[number](*arguments))
+                result = self._tasks[number](*arguments)
+                if message.kind == "task":
+                    self._send("done", result)
         if message.kind == "left":
             raise _left(0)
         if message.kind == "raise":

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import mmap
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any, NamedTuple
 
@@ -16,6 +17,7 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.device.ring import ring_bytes
 from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
 from swarmfill.torch.state.names import modules_of
 from swarmfill.torch.state.sharding import (
@@ -106,9 +108,10 @@ def _shadow(real: torch.nn.Module, wholes: dict[int, torch.nn.Parameter]) -> _Sh
 
 
 def room_for(model: torch.nn.Module) -> int:
-    """Shared bytes for the values, the gradients, and a spare copy. Most are never touched."""
+    """Shared bytes for the values, the gradients, a spare copy and a ring. Few are ever touched."""
     sizes = (param.numel() * (2 * param.itemsize + 8) for param in model.parameters())
-    return sum(size + 3 * ALIGNMENT_BYTES for size in sizes) + ALIGNMENT_BYTES
+    ring = ring_bytes(sum(map(torch.numel, model.parameters()))) + mmap.PAGESIZE
+    return sum(size + 3 * ALIGNMENT_BYTES for size in sizes) + ALIGNMENT_BYTES + ring
 
 
 class Wholes:

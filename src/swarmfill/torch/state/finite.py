@@ -47,7 +47,8 @@ def _has_nonfinite(dtype: torch.dtype) -> bool:
 
 
 def _dense(tensor: torch.Tensor) -> torch.Tensor:
-    dense = tensor.coalesce()._values() if tensor.is_sparse else local(tensor)
+    dense = tensor.coalesce()._values() if tensor.is_sparse else tensor
+    dense = dense if type(dense) is torch.Tensor else local(dense)
     return dense if dense.itemsize > 1 else dense.float()
 
 

@@ -77,7 +77,7 @@ class Averaged:
         self.settings |= {f"the frozen {name}": "averaged" for name in frozen.live}
         self._speaker = team.node.speaker if team else None
         self._read_rows = team.node.task(self._read_own_rows) if team else None
-        self._write = team.node.task(self._write_own) if team else self._write_own
+        self._write = team.node.order(self._write_own) if team else self._write_own
         self._hand = team.node.task(self._take) if team else self._take
         self._handed = b""
         self._base = np.zeros(0, np.float32)

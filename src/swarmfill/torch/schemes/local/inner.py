@@ -99,6 +99,7 @@ class Inner:
         self.total: Callable[[float], float] = float
         """Adds up a number over the worker's ranks."""
         self.speaker: int | None = None
+        self._speaks: list[bool] = []
         self.keep_scale()
 
     def step(
@@ -125,6 +126,7 @@ class Inner:
             self._norm, self._had_gradient = 0.0, False
             return True
         unscale(scaler, self._optimizers)
+        gradients = list(map(local, gradients))
         self._norm = self._norm_of(gradients)
         self._had_gradient = self._norm != 0
         if finite := math.isfinite(self._norm) or self.agree(all_finite(gradients)):
@@ -150,7 +152,10 @@ class Inner:
 
     def _norm_of(self, gradients: Sequence[torch.Tensor]) -> float:
         """Over all ranks, with each value counted once. It needs no collective, on any meshes."""
-        own = norm_of(each for each in gradients if speaks_for(each, self.speaker))
+        params = self.stepped.values()
+        self._speaks = self._speaks or [speaks_for(each, self.speaker) for each in params]
+        speaks = (flag for flag, p in zip(self._speaks, params, strict=True) if p.grad is not None)
+        own = norm_of(itertools.compress(gradients, speaks))
         return math.sqrt(self.total(own * own))
 
     def gradient_norm(self) -> float:
@@ -340,4 +345,4 @@ def _clip(gradients: Sequence[torch.Tensor], norm: float, most: float) -> None:
     """As `clip_grad_norm_` does, in float32. Most steps need no pass over the gradients."""
     factor = float(most / (torch.tensor(norm, dtype=torch.float32, device="cpu") + 1e-6))
     if factor < 1:
-        torch._foreach_mul_(list(map(local, gradients)), factor)
+        torch._foreach_mul_(list(gradients), factor)

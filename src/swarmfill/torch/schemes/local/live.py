@@ -14,6 +14,8 @@ import torch
 from swarmfill.data.parts import edges
 from swarmfill.outer.passes import Passes
 from swarmfill.state.arrivals import Mirror
+from swarmfill.torch.device import devices
+from swarmfill.torch.device.ring import Ring, ring_bytes, shared_pages
 from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
 from swarmfill.torch.schemes.dither import MORE_BITS, dithered
 from swarmfill.torch.state.regions import Region
@@ -86,6 +88,17 @@ class Live:
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
         self._dice = random.Random(0)
+        self.ring: Ring | None = None
+
+    def use_ring(self) -> Ring | None:
+        """For parts that come from the host. A model that is there itself needs none."""
+        if used := devices.among(map(local, self._params)):
+            self.ring = Ring(shared_pages(ring_bytes(max(self.lengths))), used)
+        return self.ring
+
+    def _pin(self, values: torch.Tensor) -> None:
+        if self.ring and (number := self.ring.number_of(values)) is not None:
+            self.ring.pinned(number)
 
     def dtype_of(self, part: int) -> torch.dtype:
         """The dtype of a copy that holds the part exactly, and that an offer can be made from."""
@@ -102,6 +115,7 @@ class Live:
         ]
 
     def read(self, part: int, out: torch.Tensor) -> None:
+        self._pin(out)
         for piece in self._pieces(part, spoken_for=True):
             piece.copy_to(out)
 
@@ -152,8 +166,9 @@ class Live:
 
     def add(self, part: int, values: torch.Tensor) -> None:
         turn = self._dice.getrandbits(16)  # A dither that follows from the last would be biased.
+        self._pin(values)
         for piece in self._pieces(part):
-            shift = piece.among(values)
+            shift = piece.among(values).to(piece.rows.device)
             for each in (piece.rows, *self._copies(piece.param)):
                 with _flat(each) as weights:
                     _add(weights[piece.own], shift.to(weights.device), turn)

@@ -9,14 +9,18 @@ from typing import Any, cast
 
 import torch
 
+from swarmfill.torch.device import devices
+from swarmfill.torch.device.ring import Ring, ring_bytes
 from swarmfill.torch.memory import copy_values
 from swarmfill.torch.ranks.node import name_of
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.live import Copies, Live
+from swarmfill.torch.state.sharding import local
 
-_ON_EVERY_RANK = (
-    *("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs"),
+_ORDERS = ("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs")
+"""Those of every commit, for which rank 0 need not wait."""
+_TASKS = (
     *("reset_if_spoiled", "reset", "load", "begin_write", "end_write"),
     *("has_marked", "has_given"),
 )
@@ -33,7 +37,9 @@ class _SpreadInner:
         self.recipes, self.highest_rate = inner.recipes, inner.highest_rate
         self.require_unstepped = inner.require_unstepped
         team.guard, inner.total, inner.speaker = inner.guarded, team.node.total, team.node.speaker
-        for name in _ON_EVERY_RANK:
+        for name in _ORDERS:
+            setattr(self, name, team.node.order(getattr(inner, name)))
+        for name in _TASKS:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))
 
 
@@ -47,7 +53,10 @@ def spread_inner(team: Team, inner: Inner) -> Inner:
 
 
 class SpreadLive(Live):
-    """A part passes through shared memory, where each rank reads or writes its own rows."""
+    """A part passes through shared memory, where each rank reads or writes its own rows.
+
+    One that is not in the ring is copied to or from the window, which takes rank 0 far longer.
+    """
 
     def __init__(
         self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies
@@ -57,9 +66,15 @@ class SpreadLive(Live):
         self._move = team.node.task(self._move_own)
         self._write_elsewhere, self._half = team.node.task_for_others(self._write_own), 0
 
+    def use_ring(self) -> Ring:
+        pages = self._team.node.take_pages(ring_bytes(max(self.lengths)))
+        self.ring = Ring(pages, devices.among(map(local, self._params)))
+        return self.ring
+
     def read(self, part: int, out: torch.Tensor) -> None:
-        self._move("read", part, name_of(out.dtype))
-        copy_values(out, self._team.window(out.shape, out.dtype))
+        self._move("read", part, name_of(out.dtype), slot := self._slot_of(out))
+        if slot is None:
+            copy_values(out, self._team.window(out.shape, out.dtype))
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
         changed = self._pass("read_changed", part, out)
@@ -81,9 +96,13 @@ class SpreadLive(Live):
         self._pass("add", part, values)
 
     def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
-        self._team.node.await_others()  # They may be reading the window.
-        copy_values(self._team.window(values.shape, values.dtype), values)
-        return self._move(method, part, name_of(values.dtype))
+        if (slot := self._slot_of(values)) is None:
+            self._team.node.await_others()  # They may be reading the window.
+            copy_values(self._team.window(values.shape, values.dtype), values)
+        return self._move(method, part, name_of(values.dtype), slot)
+
+    def _slot_of(self, values: torch.Tensor) -> int | None:
+        return self.ring.number_of(values) if self.ring else None
 
     def _write_own(self, half: int, part: int, dtype: str) -> None:
         super().write(part, self._half_window(half, part, dtype))
@@ -92,6 +111,8 @@ class SpreadLive(Live):
         window = self._team.window([2, max(self.lengths)], getattr(torch, dtype))
         return window[half, : self.lengths[part]]
 
-    def _move_own(self, method: str, part: int, dtype: str) -> Any:
-        window = self._team.window([self.lengths[part]], getattr(torch, dtype))
-        return getattr(super(), method)(part, window)
+    def _move_own(self, method: str, part: int, dtype: str, slot: int | None) -> Any:
+        length, kind = self.lengths[part], getattr(torch, dtype)
+        if self.ring and slot is not None:
+            return getattr(super(), method)(part, self.ring.pinned(slot).view(kind)[:length])
+        return getattr(super(), method)(part, self._team.window([length], kind))

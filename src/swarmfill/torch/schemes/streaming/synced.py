@@ -21,6 +21,7 @@ from swarmfill.outer.passes import BLOCK_VALUES, Own, Rows, Step, blocks_in
 from swarmfill.outer.state import OuterState
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
+from swarmfill.torch.device.ring import Ring
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
 from swarmfill.torch.schemes.streaming.rule import Rule
@@ -72,6 +73,8 @@ class Synced(OuterState):
         """By sync, this worker's latest."""
         self.syncs_in_step = 1
         self._spares: list[torch.Tensor] = []
+        self.ring: Ring | None = None
+        """Where copies and shifts lie if they can, so that they reach the model with no copy."""
 
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
@@ -120,6 +123,8 @@ class Synced(OuterState):
     def _take_spare(self, part: int) -> torch.Tensor:
         """Memory for a copy of the part's live weights, or for their shift."""
         with torch.inference_mode(False):  # Another thread will write it.
+            if self.ring and (slot := self.ring.take()) is not None:
+                return slot[: len(self.weights(part))]
             with contextlib.suppress(IndexError):
                 return self._spares.pop().resize_(len(self.weights(part)))
             terms = [self._longest], torch.float32, self.device
@@ -127,7 +132,8 @@ class Synced(OuterState):
 
     def give_back(self, spare: torch.Tensor) -> None:
         """Returns a buffer for reuse, since fresh pages cost more than a pass over them."""
-        if len(self._spares) < _SPARE_COPIES + self.syncs_in_step - 1:
+        is_slot = self.ring and self.ring.number_of(spare) is not None  # It returns by itself.
+        if not is_slot and len(self._spares) < _SPARE_COPIES + self.syncs_in_step - 1:
             self._spares.append(spare)
 
     # The training thread.
