@@ -17,7 +17,7 @@ from swarmfill import _native
 from swarmfill.torch.device.devices import Device
 
 SLOTS = 8
-"""A copy or two, and the shifts of one step of the group. A slow trainer's further ones get none."""
+"""A copy or two, and the shifts of one step of the group. Any further ones lie elsewhere."""
 
 
 def ring_bytes(values: int) -> int:
