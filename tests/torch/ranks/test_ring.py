@@ -7,7 +7,7 @@ from swarmfill.torch.schemes.local import spread
 from tests.torch.nodes import Job
 
 STEPS = 3 * ring.SLOTS
-WAITS = 6 * STEPS + 2 * STEPS // 4
+WAITS = 5 * STEPS + 2 * STEPS // 4
 """Two more at the end of each round, to see whether the training is still finite."""
 
 
@@ -29,4 +29,4 @@ def counting(config, slots):
 def test_parts_pass_through_the_ring_and_a_full_ring_costs_only_copies(lab):
     weights, (copies, waits), _ = lab.run(2, counting, lab.config("a"), ring.SLOTS)[0]
     assert (copies, waits) == (0, WAITS)
-    assert lab.run(2, counting, lab.config("a"), 0)[0] == (weights, (2 * STEPS, WAITS), True)
+    assert lab.run(2, counting, lab.config("a"), 0)[0] == (weights, (2 * STEPS, WAITS + STEPS), True)

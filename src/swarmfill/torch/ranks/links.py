@@ -11,6 +11,7 @@ import mmap
 import os
 import queue
 import secrets
+import select
 import socket
 import struct
 import threading
@@ -149,14 +150,17 @@ class Links:
         raise self.failure()
 
     def _read(self) -> None:
-        ranks = {link: rank for rank, link in self._links.items()}
+        ranks, ready = {link.fileno(): rank for rank, link in self._links.items()}, select.poll()
+        for descriptor in ranks:
+            ready.register(descriptor, select.POLLIN)
         while ranks:
-            for link in set(connection.wait(list(ranks))).intersection(ranks):
-                assert isinstance(link, connection.Connection)
+            for descriptor, _ in ready.poll():
+                rank = ranks[descriptor]
                 try:
-                    self._take(ranks[link], _DECODER.decode(link.recv_bytes()))
+                    self._take(rank, _DECODER.decode(self._links[rank].recv_bytes()))
                 except (EOFError, OSError, msgspec.DecodeError):
-                    self._lose(ranks.pop(link))
+                    ready.unregister(descriptor)
+                    self._lose(ranks.pop(descriptor))
 
     def _take(self, rank: int, message: Message) -> None:
         if message.kind == "promote":

@@ -63,7 +63,9 @@ class SpreadLive(Live):
     ) -> None:
         super().__init__(params, parts, copies, team.node.speaker)
         self._team = team
-        self._move = team.node.task(self._move_own)
+        self._ask, self._order = team.node.task(self._move_own), team.node.order(self._move_own)
+        self._in_use: list[torch.Tensor] = []
+        """Keeps the slots taken that other ranks may still be reading."""
         self._write_elsewhere, self._half = team.node.task_for_others(self._write_own), 0
 
     def use_ring(self) -> Ring:
@@ -93,7 +95,16 @@ class SpreadLive(Live):
             super().write(part, values)
 
     def add(self, part: int, values: torch.Tensor) -> None:
-        self._pass("add", part, values)
+        if (slot := self._slot_of(values)) is None:
+            self._pass("add", part, values)
+        else:
+            self._in_use.append(values)
+            self._order("add", part, name_of(values.dtype), slot)
+
+    def _move(self, method: str, part: int, dtype: str, slot: int | None) -> list[Any]:
+        answers = self._ask(method, part, dtype, slot)
+        self._in_use.clear()
+        return answers
 
     def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
         if (slot := self._slot_of(values)) is None:
