@@ -29,4 +29,8 @@ def counting(config, slots):
 def test_parts_pass_through_the_ring_and_a_full_ring_costs_only_copies(lab):
     weights, (copies, waits), _ = lab.run(2, counting, lab.config("a"), ring.SLOTS)[0]
     assert (copies, waits) == (0, WAITS)
-    assert lab.run(2, counting, lab.config("a"), 0)[0] == (weights, (2 * STEPS, WAITS + STEPS), True)
+    assert lab.run(2, counting, lab.config("a"), 0)[0] == (
+        weights,
+        (2 * STEPS, WAITS + STEPS),
+        True,
+    )
