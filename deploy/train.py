@@ -23,6 +23,11 @@ from swarmfill.worker.orders import how_to_start
 log = logging.getLogger("train")
 
 
+def rate_at(step: int, end: int | None) -> float:
+    """It warms up, holds, and decays in the last tenth."""
+    return min((step + 1) / 20, 1, max(end - step, 0) * 10 / end if end else 1)
+
+
 def train(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # There is nothing to save yet.
     config = swarmfill.Config.load()
@@ -37,16 +42,18 @@ def train(options: argparse.Namespace) -> None:
 
     torch.manual_seed(0)
     device = "cuda" if torch.cuda.is_available() else "cpu"
-    with torch.device(
-        device if start == "new" else "meta"
-    ):  # Only a new run needs initial weights.
+    with torch.device(device if start == "new" else "meta"):  # Others get the run's weights.
         model = Model(options.width, options.layers)
     text = Text(options.text)
     optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
-    warmup = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / 20, 1))
-    sampler = swarmfill.Sampler(len(text), options.batch_size, epochs=None)
+    planned = options.workers * options.batch_size  # The samples in a step of the schedule.
+    end = math.ceil(options.samples / planned) if options.samples else None
+    schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: rate_at(step, end))
+    sampler = swarmfill.Sampler(len(text), options.batch_size, epochs=None, samples=options.samples)
     settings = {"inner_steps": options.inner_steps, "clip_norm": 1.0, "device": device}
-    replica = StreamingDiLoCo(model, optimizer, warmup, sampler=sampler, **settings)
+    replica = StreamingDiLoCo(
+        model, optimizer, schedule, sampler=sampler, samples_per_step=planned, **settings
+    )
     gc.freeze()
     gc.enable()
     if start == "join":
@@ -90,6 +97,8 @@ if __name__ == "__main__":
     parser.add_argument("--save-every", type=float, metavar="SECONDS", help="on the first worker")
     parser.add_argument("--no-save", action="store_true", help="when it stops, since holders save")
     parser.add_argument("--steps", type=int, default=1_000_000)
+    parser.add_argument("--samples", type=int, help="of the whole run, which ends with a decay")
+    parser.add_argument("--workers", type=int, default=1, help="as planned, for the schedule")
     parser.add_argument("--inner-steps", type=int, default=100)
     parser.add_argument("--batch-size", type=int, default=16)
     parser.add_argument("--width", type=int, default=256)

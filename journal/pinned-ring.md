@@ -57,7 +57,10 @@ the batch.
 
 Two percent of a 400 ms step is 8 ms. But `commit` reads the norm, to skip a step that is not finite
 and to put its batch back. So the host cannot run ahead, and the GPU idles for all of the host's time
-but the optimizer's own kernels. Most of that is PyTorch's: its fused AdamW takes over half of it to
-dispatch 291 DTensors. On paper, eight ranks now lose 5 to 10% of such a step, where the same sum gave
-15 to 20% before. The way on is to skip a bad step on the device, as fused optimizers can, and to read
+but the optimizer's own kernels. PyTorch's fused AdamW takes about 40% of that time, under a profiler,
+to dispatch 291 DTensors.
+
+The first estimate added the host's extra time to the sync's, which gave 12%. That sum now gives about
+5% for eight ranks. If plain FSDP2 hides all of its host time behind the backward pass, the loss is
+nearer 12% now, and was 25%. The way on is to skip a bad step on the device, as fused optimizers can, and to read
 the norm a step later. That changes when `commit` knows whether a batch was used.

@@ -1,15 +1,27 @@
 """Short batches, bad batches, skipped steps, and what the connectors refuse."""
 
+import contextlib
+import functools
 import math
+import signal
 from pathlib import Path
 
 import pytest
 import torch
 
+import swarmfill
 from swarmfill.errors import ConfigError
 from swarmfill.torch.connectors import Swarm
 from swarmfill.torch.connectors.swarm import next_step
-from tests.torch.connectors.tools import JOBS, TOOLS, HuggingFace, Samples, llama, needs_titan
+from tests.torch.connectors.tools import (
+    JOBS,
+    TOOLS,
+    HuggingFace,
+    Labelled,
+    Samples,
+    llama,
+    needs_titan,
+)
 from tests.torch.nodes import hear, tell
 
 
@@ -49,6 +61,38 @@ def test_ranks_pass_an_epochs_short_batch_and_a_gradient_that_is_not_finite(lab,
         == ((48, 48 * 32) if tool == "titan" else (2 * length, labels))
     )
     assert all(3 < loss < 6 for loss in losses)
+
+
+def mixed(config, tool, skipped):
+    """Gives the samples that it read of each source. The first run ends on a notice."""
+
+    def note(name, index):
+        read[name].add(index)
+        if not skipped and sum(map(len, read.values())) == 32:
+            signal.raise_signal(signal.SIGTERM)
+
+    sources = {"web": swarmfill.Source(900, weight=3), "code": swarmfill.Source(400, weight=1)}
+    options = {"sources": sources, "skip_samples": skipped, "block": 4, "inner_steps": 2}
+    swarm = Swarm(1, "checkpoint", config=config, **options)
+    with pytest.raises(ConfigError, match="needs both"):
+        JOBS[tool](swarm, 1, 8)
+    kind, read = Samples if tool == "titan" else Labelled, {name: set() for name in sources}
+    data = {name: kind(sources[name].length, functools.partial(note, name)) for name in sources}
+    trainer = JOBS[tool](swarm, 30, data).trainer
+    for each in read.values():
+        each.clear()
+    with contextlib.nullcontext() if skipped else pytest.raises(SystemExit):
+        trainer.train()
+    return [len(each) for each in read.values()], swarm.worker.samples_used
+
+
+@pytest.mark.parametrize("tool", TOOLS)
+def test_a_mixture_trains_and_a_restore_skips_some_of_it(lab, tool):
+    Path("found").write_text("new")
+    assert lab.run(1, mixed, lab.config("a"), tool, 0)[0][0] == [24, 8]
+    Path("found").touch()
+    ((counts, used),) = lab.run(1, mixed, lab.config("a"), tool, 80)
+    assert used == 240 and 0 < sum(counts) <= 240 - 80 and counts[0] == 3 * counts[1]
 
 
 def with_batch(config, workers, accumulation):

@@ -63,6 +63,11 @@ class Labelled(Samples):
         return {"input_ids": tokens, "labels": labels}
 
 
+def _data(kind, length, on_read):
+    """A mixture's data sets may stand in the place of the length."""
+    return length if isinstance(length, dict) else kind(length, on_read)
+
+
 class Titan:
     """`logs` has the step, the loss, the norm and the rate, and `evaluations` the steps."""
 
@@ -73,7 +78,7 @@ class Titan:
         from swarmfill.torch.connectors import titan
 
         as_torchrun_would()
-        config, data = titan_job.small_moe(steps, **layout), Samples(length, on_read)
+        config, data = titan_job.small_moe(steps, **layout), _data(Samples, length, on_read)
         config.debug.seed, config.metrics.log_freq, config.training.max_norm = 0, 1, 0.8
         config.training.mixed_precision_param = "float32"
         config.dump_folder = f"titan-{os.getpid() if not swarm else 'out'}"
@@ -145,7 +150,7 @@ class HuggingFace:
         args = transformers.TrainingArguments(
             "out", use_cpu=True, report_to=[], disable_tqdm=True, **arguments | options
         )
-        data = {"train_dataset": Labelled(length, on_read), "eval_dataset": Labelled(BATCH)}
+        data = {"train_dataset": _data(Labelled, length, on_read), "eval_dataset": Labelled(BATCH)}
         make, own = (Trainer, {"swarm": swarm}) if swarm else (transformers.Trainer, {})
         self.trainer = make(self.model, args, **data, **own)
         assert self.trainer.is_fsdp_enabled == ("fsdp" in options)

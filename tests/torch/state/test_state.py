@@ -314,7 +314,7 @@ def test_a_sharded_tensor_is_refused_by_name():
             DTensor.from_local(torch.ones(2), DeviceMesh("cpu", [0]), [Shard(0)])
         )
         with pytest.raises(UnsupportedValue, match=r"'model\.bias'.*sharded"):
-            Replica(model, torch.optim.SGD(model.parameters()))
+            TorchState(model)
     finally:
         torch.distributed.destroy_process_group()
 

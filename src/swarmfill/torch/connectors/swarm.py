@@ -7,7 +7,7 @@ import logging
 import os
 import signal
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ import torch.distributed as dist
 
 from swarmfill.config import Config, require_whole
 from swarmfill.data.sampler import Sampler
+from swarmfill.data.sources import Source
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.outer.early_state import prepare
 from swarmfill.torch.member import Worker
@@ -26,6 +27,7 @@ from swarmfill.worker import api, orders
 log = logging.getLogger(__name__)
 
 _THE_TOOLS = ("sampler", "samples_per_step", "clip_norm", "scheduler", "scaler", "data_mesh")
+_THE_SAMPLERS = ("shuffle", "block", "fingerprint", "appended")
 
 
 class Plan(NamedTuple):
@@ -44,8 +46,9 @@ class Swarm:
     """A trainer's place in a run of `workers` planned workers. Every rank makes one.
 
     The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
-    `how_to_start`. A founder waits until the run has `founders` members. `options` are those of
-    `StreamingDiLoCo`, and `config` is `Config.load()` by default.
+    `how_to_start`. A founder waits until the run has `founders` members. With `sources`, the
+    trainer's data set is a dict of those. `skip_samples` is for a restore. `options` are those of
+    `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
     """
 
     def __init__(
@@ -55,8 +58,8 @@ class Swarm:
         *,
         founders: int = 1,
         closed: bool = False,
-        shuffle: bool = True,
-        fingerprint: str | None = None,
+        sources: Mapping[str, Source | None] | None = None,
+        skip_samples: int = 0,
         config: Config | None = None,
         **options: Any,
     ) -> None:
@@ -64,7 +67,8 @@ class Swarm:
             raise ConfigError(f"Leave out {taken}, which comes from the trainer's own settings.")
         self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
         self._founders, self._options = require_whole("founders", founders, 1), options
-        self._shuffle, self._fingerprint = shuffle, fingerprint
+        self._sampling = {name: options.pop(name) for name in _THE_SAMPLERS if name in options}
+        self._sources, self._skip_samples = sources, skip_samples
         self._config = config or Config.load()
         self._leads = not (dist.get_rank() if _has_ranks() else int(os.environ.get("RANK", 0)))
         self._may_found = orders.FOUND.exists()
@@ -84,6 +88,17 @@ class Swarm:
         return contextlib.nullcontext() if self._may_found else torch.device("meta")
 
     # For the connectors. Every rank makes the same calls.
+
+    def length_of(self, dataset: Any) -> int:
+        """Of a mixture, it is that of all sources, although this worker may lack some."""
+        if isinstance(dataset, Mapping) != bool(self._sources):
+            raise ConfigError(
+                "A mixture needs both a dict of data sets for the trainer, and `sources` for the "
+                "Swarm. Nothing was started."
+            )
+        lengths = [_length_of(each) for each in datasets_in(dataset)]
+        sources = filter(None, (self._sources or {}).values())
+        return sum(each.length for each in sources) or lengths[0]
 
     def is_new(self) -> bool:
         """Whether the tool's own weights begin a run."""
@@ -152,19 +167,19 @@ class Swarm:
             log.error("No checkpoint was saved, and the training goes on: %s", error)
 
     def _sampler(self, plan: Plan) -> Sampler:
+        given: dict[str, Any] = {"shuffle": True, **self._sampling}
+        given["shuffle"] &= plan.shuffle
+        data = self._sources or plan.length
         return Sampler(
-            plan.length,
-            plan.batch_size,
-            epochs=plan.samples / plan.length,
-            shuffle=plan.shuffle and self._shuffle,
-            seed=plan.seed,
-            fingerprint=self._fingerprint,
+            data, plan.batch_size, epochs=None, samples=plan.samples, seed=plan.seed, **given
         )
 
     def _entered(self, replica: StreamingDiLoCo) -> Worker:
         if self._order == "join":
             return replica.join(self._config)
-        step = api.restore(replica.state, self.checkpoint) if self._order == "restore" else 0
+        step = 0
+        if self._order == "restore":
+            step = api.restore(replica.state, self.checkpoint, skip_samples=self._skip_samples)
         return replica.found(self._config, size=self._founders, step=step)
 
 
@@ -177,8 +192,11 @@ def next_step(last: int, due: int, intervals: Iterable[int | None]) -> int:
     return next((each for each in multiples if each > last), max(due, last + 1))
 
 
-def require_indexed(dataset: Any) -> int:
-    """Gives its length."""
+def datasets_in(dataset: Any) -> list[Any]:
+    return list(dataset.values()) if isinstance(dataset, Mapping) else [dataset]
+
+
+def _length_of(dataset: Any) -> int:
     is_stream = isinstance(dataset, torch.utils.data.IterableDataset)
     if is_stream or not (hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__")):
         raise ConfigError(

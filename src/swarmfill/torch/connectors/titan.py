@@ -17,7 +17,7 @@ import torchtitan.trainer
 from torch.utils.data import default_collate
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.connectors.swarm import Plan, Swarm, next_step, require_indexed
+from swarmfill.torch.connectors.swarm import Plan, Swarm, datasets_in, next_step
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.state.sharding import local
 
@@ -47,8 +47,9 @@ class Trainer(torchtitan.trainer.Trainer):
 
     def __init__(self, config: Any, dataset: Any, swarm: Swarm, **options: Any) -> None:
         _require_possible(config)
-        self._dataset, self._length = dataset, require_indexed(dataset)
-        _require_form(dataset, config.training.seq_len)
+        self._dataset, self._length = dataset, swarm.length_of(dataset)
+        for each in datasets_in(dataset):
+            _require_form(each, config.training.seq_len)
         self.swarm, self._loading = swarm, options
         self._clip_norm = config.training.max_norm
         config = copy.copy(config)

@@ -14,7 +14,7 @@ import transformers
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.versions import require_names
-from swarmfill.torch.connectors.swarm import Plan, Swarm, next_step, require_indexed
+from swarmfill.torch.connectors.swarm import Plan, Swarm, next_step
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.state.emptied import mark_emptied
 from swarmfill.torch.state.meta import Unset
@@ -87,7 +87,7 @@ class Trainer(transformers.Trainer):
         return self._finalize_training(None, self._samples, began)
 
     def _plan(self) -> Plan:
-        args, length = self.args, require_indexed(self.train_dataset)
+        args, length = self.args, self.swarm.length_of(self.train_dataset)
         size = self.get_total_train_batch_size(args)
         by_steps = args.max_steps * size * self.swarm.workers
         samples = by_steps if by_steps > 0 else round(args.num_train_epochs * length)
@@ -204,7 +204,7 @@ class Trainer(transformers.Trainer):
         for refusal in filter(refusals.__getitem__, refusals):
             raise ConfigError(f"A Swarm cannot train with {refusal}. Nothing was started.")
         if self.train_dataset is not None:
-            require_indexed(self.train_dataset)
+            self.swarm.length_of(self.train_dataset)
 
 
 def _collated(collate: Callable[[Any], Any], size: int, samples: Sequence[Any]) -> list[Any]:
