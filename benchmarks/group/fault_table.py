@@ -43,7 +43,9 @@ def far_regions(world: World) -> list[list[str]]:
 
 
 def victim(world: World) -> str:
-    return far_regions(world)[0][-1]
+    names = far_regions(world)[0]
+    heads = (tree[0] for tree in world.checker.latest.trees.values() if tree[0] in names)
+    return {"leaf": names[-1], "head": next(heads, names[0]), "leader": leader(world)}[world.victim]
 
 
 def throttle(world: World, rates: dict[str, float]) -> list[str]:
@@ -112,6 +114,16 @@ def death(world: World, name: str = "") -> list[str]:
     return [name]
 
 
+def two_faults(world: World) -> list[str]:
+    """The leader dies while the group waits for a machine that stops and goes."""
+    world.timeline.later(3.0, world.kill, dead := leader(world), True)
+    return [*stop_and_go(world), dead]
+
+
+def hole_and_slow(world: World) -> list[str]:
+    return [*black_hole(world), *slow(world)]
+
+
 def cut(world: World) -> list[str]:
     """Two regions cannot talk, and both reach the others."""
     world.cut(*far_regions(world)[:2])
@@ -146,6 +158,8 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
     "death": death,
     "leader-death": lambda world: death(world, leader(world)),
+    "two-faults": two_faults,
+    "hole+slow": hole_and_slow,
     "cut": cut,
     "cut-at-leader": cut_at_leader,
     "lost-region": lost_region,
@@ -207,6 +221,8 @@ def main() -> None:
     parser.add_argument("--sync-mb", type=float, default=36.0)
     parser.add_argument("--overlap", type=int, default=33, help="in steps")
     parser.add_argument("--seconds", type=float, default=MINUTE_S)
+    parser.add_argument("--unmetered", action="store_true", help="no member times its own link")
+    parser.add_argument("--victim", default="leaf", choices=["leaf", "head", "leader"])
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if unknown := {*options.faults} - FAULTS.keys():
@@ -216,6 +232,8 @@ def main() -> None:
     print(f"| {' | '.join(COLUMNS)} |\n" + "| --- " * len(COLUMNS) + "|")
     for fault in options.faults or FAULTS:
         with streaming(hosts, int(options.sync_mb * 1e6), options.overlap, options.seed) as world:
+            world.network.is_metered = not options.unmetered
+            world.victim = options.victim
             print(f"| {' | '.join(measure(world, fault, options.seconds))} |", flush=True)
 
 

@@ -253,7 +253,7 @@ def test_streams_that_silently_lose_their_stripes_are_replaced(tmp_path, monkeyp
     play(tmp_path, story)
 
 
-def test_streams_are_clogged_while_their_sockets_hold_what_nobody_reads(tmp_path):
+def test_streams_stand_still_while_their_sockets_hold_what_nobody_reads(tmp_path):
     async def main():
         listener = Group(tmp_path).add().listener
         address = f"127.0.0.1:{listener.port}"
@@ -264,7 +264,7 @@ def test_streams_are_clogged_while_their_sockets_hold_what_nobody_reads(tmp_path
         outbound.ship(0, memoryview(bytes(32 << 20)), 1.0)
         for wanted in (True, False):
             async with asyncio.timeout(30):
-                while outbound.clogged != wanted:
+                while (outbound._still_s > 0.5) != wanted:
                     await asyncio.sleep(0.05)
                     outbound.look()
             inbound._inlet.expect(_native.Sink(2 + (not wanted), [], bytearray()), 1)

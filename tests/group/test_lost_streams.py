@@ -6,7 +6,7 @@ import time
 import uvloop
 
 from swarmfill.group.io.step_streams import Outbound
-from swarmfill.group.leader.sum_coordinator import SumCoordinator
+from swarmfill.group.leader.remedies import Remedies
 from tests.group import rig
 
 
@@ -37,5 +37,5 @@ def test_a_sum_needs_no_deadline_to_replace_streams_that_were_lost_with_their_li
         for worker in workers:
             worker.kill()
 
-    monkeypatch.setattr(SumCoordinator, "_stands_still", lambda *_: False)
+    monkeypatch.setattr(Remedies, "_stands_still", lambda *_: False)
     uvloop.run(play())

@@ -25,14 +25,11 @@ def run(regions, overlap):
     return streaming(hosts, 300_000, overlap, 0)
 
 
-@known("Each step waits for the same members again, and forgets what helped.")
-@pytest.mark.parametrize(
-    "fault", [fault_table.black_hole, black_hole_into, fault_table.stop_and_go]
-)
-def test_a_bad_link_or_machine_costs_only_its_own_work(fault):
+@known("A region that receives no stripes is muted, which mends nothing.")
+def test_a_black_hole_into_a_region_costs_only_its_own_work():
     with run("abcd" * 2, overlap=8) as world:
         world.timeline.run(5)
-        sound = world.workers.keys() - fault(world)
+        sound = world.workers.keys() - black_hole_into(world)
         world.timeline.run(20)
         now = world.timeline.now
         waits = (world.workers[name].all_waits() for name in sound)

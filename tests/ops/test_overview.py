@@ -210,7 +210,7 @@ def test_a_name_that_is_admitted_anew_has_restarted_unless_it_was_evicted_first(
         (departures := Departures()).note(record, view, view, 0.0)
         return [each.reason for each in departures.recent(0.0)]
 
-    view = SimpleNamespace(members={}, step=3, slow_links={})
+    view = SimpleNamespace(members={}, step=3, slow_links={}, apart=())
     assert reasons() == []
     view.members["b"] = Member("b", 1, "old:1", "")
     assert reasons() == ["restarted"]

@@ -43,6 +43,7 @@ def streaming(hosts: list[Host], sync_bytes: int, overlap: int, seed: int) -> It
         job = Job(step_s=STEP_S, update_bytes=int(scale * GRADIENT.size), log_steps=log_steps)
         run = world.World(seed, job)
         run.sync_bytes, run.overlap, run.ledger = sync_bytes, overlap, Ledger()
+        run.victim = "leaf"
         run.checker.calm = False  # Its promises for calm runs are those of blocking steps.
         run.launch(hosts)
         for worker in run.workers.values():

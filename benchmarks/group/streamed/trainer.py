@@ -136,8 +136,14 @@ class Trainer(Worker):
         if pace.is_pipelined and (wanted := self._syncs_after):
             self._expected = step + 1, range(syncs.stop, syncs.stop + wanted)
         next_length = wanted * OFFER_BYTES if wanted else None
+        slack_s = pace.spare_s(now, self._steps_left(1), self._schedule.overlap)
         return events.Contribute(
-            step, note=note, peak=101.0, next_length=next_length, **self._offers(syncs)
+            step,
+            slack_s=slack_s,
+            note=note,
+            peak=101.0,
+            next_length=next_length,
+            **self._offers(syncs),
         )
 
     def _apply(self, stepped: events.Stepped, scope: set[int] | None) -> None:

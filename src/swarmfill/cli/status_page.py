@@ -56,6 +56,7 @@ def _facts(seen: Overview) -> Table:
         ("regions", ", ".join(f"{name} ({count})" for name, count in regions.most_common()), ""),
         ("lagging", ", ".join(lagging) or "nobody", "yellow" if lagging else ""),
         ("slow link", ", ".join(slow), "yellow"),
+        ("broken route", ", ".join(f"{a} to {b}" for a, b in group.apart), "yellow"),
         ("held back", ", ".join(each.name for each in reports if each.held_back), "yellow"),
         ("no answer", ", ".join(silent), "yellow"),
         *(("refused", f"{name}: {why}", "bold red") for name, why in seen.refused.items()),

@@ -36,3 +36,5 @@ class Exchange(NamedTuple):
     owners: frozenset[str]
     step: int
     """The step on which the gradients were computed."""
+    renewed: frozenset[str] = frozenset()
+    """The peers to which it opens new streams."""

@@ -8,9 +8,11 @@ from typing import Annotated
 
 import msgspec
 
+from swarmfill.group.allreduce.holdouts import Hop
 from swarmfill.group.events import Cause, Dissent, Flaw, Handover, Parting, RootReport
 from swarmfill.group.link_times import MAX_REPORTED
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
+from swarmfill.group.tree import MAX_TREES
 from swarmfill.roots import Lineage
 from swarmfill.roots.table import PartRoots
 
@@ -21,7 +23,6 @@ MAX_LISTED = 512
 """How many records past its last whole one a learner may be told of."""
 MAX_NAMED_LEARNERS = 256
 """The most learners that one heartbeat names."""
-MAX_CLOGGED = 32
 MAX_DIGESTS = 4
 TOKEN_BYTES = 16
 ANY_BYTES = 1 << 62
@@ -30,6 +31,10 @@ Attempt = tuple[Count, Ballot, Count]
 Serial = Annotated[int, msgspec.Meta(ge=1, lt=1 << 32)]
 """The number that blocks bear on the native streams. It is higher for each later sink."""
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
+Lacks = dict[Count, tuple[Hop, bytes, Seconds]]
+"""By rank, each member's `Lack`, with two little-endian bytes for each sender's rank."""
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -82,6 +87,10 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The last step's attempt. Sums that were started early beside it go on under this plan."""
     rates: bytes = b""
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
+    remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)] = ()
+    """The regions that are the root of no stripe, since some route to or from them is broken."""
+    renewed: bytes = b""
+    """The ranks that have held a sum up. The streams to and from them are not used again."""
 
     def rates_by_name(self, slots: tuple[str, ...]) -> dict[str, float]:
         return {name: 2 ** (log / 6) for name, log in zip(slots, self.rates, strict=False) if log}
@@ -95,7 +104,9 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
         """What the streams know its sum by. An early start has it before the plan is made."""
         if self.continues is None:
             return self
-        return msgspec.structs.replace(self, round=0, attempt=self.continues, unfit=b"", rates=b"")
+        return msgspec.structs.replace(
+            self, round=0, attempt=self.continues, unfit=b"", rates=b"", renewed=b""
+        )
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -105,18 +116,19 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     holders: bytes
     moved_bytes: Count
-    clogged: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)]
-    """Each sender with a member that takes its stripes far too slowly."""
+    lacks: Lacks
     rates: dict[Count, Count] = {}
     """By rank, the most bytes a second that each holder has moved one way."""
     digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()
     """The hashes of the holders' totals. There is only one, unless a bit has flipped."""
-    stuck: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)] = ()
-    """Those of the `clogged` whose streams used to work, and now carry nothing."""
+    quiet: bytes = b""
+    """The ranks that their parents have not heard lately. Nothing is known of those below."""
     checksums: dict[Count, Count] = {}
     """By rank, that of each member that has done its share of the sum."""
     has_lost_streams: bool = False
     """As in `Headway`."""
+    slack_s: Seconds | None = None
+    """The median of the sender's `slack_s` and its children's. None if none has given one."""
 
 
 class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):

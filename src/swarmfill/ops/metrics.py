@@ -206,6 +206,8 @@ def families(status: Status) -> Iterator[Metric]:
     yield stalled
     slow = GaugeMetricFamily("swarmfill_slow_link", "1 for each that has one.", labels=["name"])
     yield _filled(slow, [(name, 1) for name in group.slow_links] or [("", 0)])
+    broken = GaugeMetricFamily("swarmfill_broken_route", "1 for each.", labels=["route"])
+    yield _filled(broken, [(f"{a} to {b}", 1) for a, b in group.apart] or [("", 0)])
     if report.meters:  # With its own label, a lab's sum outlasts this worker's `worker_info`.
         meaning = "The sum of the weights of its gradients that counted."
         tokens = CounterMetricFamily("swarmfill_tokens", meaning, labels=["lab"])

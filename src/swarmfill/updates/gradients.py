@@ -62,17 +62,25 @@ def require_length(name: str, size_bytes: int, reduction: events.Reduction) -> i
 
 
 def timed(
-    given: events.Contribute, reduction: events.Reduction, next_length: int | None, period_s: float
+    given: events.Contribute,
+    reduction: events.Reduction,
+    next_length: int | None,
+    period_s: float,
+    slack_s: float | None = None,
 ) -> events.Contribute:
     """Adds what a program that trains during the sums says of them. Raises `ValueError`."""
-    if not 0 <= period_s < 1e9:
-        raise ValueError(f"`period_s` must be a number of seconds, 0 or more, not {period_s}.")
+    for name, seconds in ("period_s", period_s), ("slack_s", slack_s or 0.0):
+        if not 0 <= seconds < 1e9:
+            raise ValueError(f"`{name}` must be a number of seconds, 0 or more, not {seconds}.")
     try:
         if next_length is not None:
             next_length = require_length("next_length", next_length, reduction)
     except ConfigError as error:
         raise ValueError(str(error)) from None
-    return msgspec.structs.replace(given, next_length=next_length, period_s=float(period_s))
+    slack_s = None if slack_s is None else float(slack_s)
+    return msgspec.structs.replace(
+        given, next_length=next_length, period_s=float(period_s), slack_s=slack_s
+    )
 
 
 def contribution(

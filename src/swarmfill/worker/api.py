@@ -154,6 +154,7 @@ class Worker(_Peer):
         peak: float = 0.0,
         next_length: int | None = None,
         period_s: float = 0.0,
+        slack_s: float | None = None,
     ) -> Commit:
         """Contributes a gradient computed on `step`, waits for the group, and applies its update.
 
@@ -182,7 +183,7 @@ class Worker(_Peer):
         contribution = gradients.contribution(
             gradient, weight, life.step, reduction, note, peak, take
         )
-        contribution = gradients.timed(contribution, reduction, next_length, period_s)
+        contribution = gradients.timed(contribution, reduction, next_length, period_s, slack_s)
         self._polled, began_s = (), time.time()
         if not self.controls.is_adapted:
             self._engine.meter.enter(time.monotonic())

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.messages import Heartbeat
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
@@ -53,9 +53,9 @@ def test_a_leader_that_rests_does_not_wait_for_its_undialable_children(monkeypat
     world = group([Host("w0"), *(Host(f"w{n}", nat=f"{n}") for n in (1, 2, 3))], striped=True)
     world.timeline.run(10)
     world.fault("w0", "misses a sum's deadline twice")
-    monkeypatch.setattr(SlowLinks, "_may_rest", lambda *_: True)  # A second guard, tested apart.
+    monkeypatch.setattr(Latecomers, "may_rest", lambda *_: True)  # A second guard, tested apart.
     with monkeypatch.context() as patch:
-        patch.setattr(SlowLinks, "_cut_again", lambda *_: ["w0"])
+        patch.setattr(Latecomers, "_left_behind", lambda *_: ["w0"])
         run_briskly_until(world, lambda: view(world).resting)
     steps = len(world.checker.step_times)
     world.timeline.run(4)

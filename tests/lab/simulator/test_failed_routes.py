@@ -5,7 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from swarmfill.group.leader import proposer, sum_coordinator
+from swarmfill.group.leader import proposer
+from swarmfill.group.leader.deadlines import Deadlines, Overdue
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.messages import Bridged, Prepare
 from swarmfill.group.paxos import bridges
@@ -186,13 +187,13 @@ def test_a_bridge_is_given_up_once_the_routes_are_back():
     assert longest_gap_s(world, 3) < 1 and not any(crossings)
 
 
-def test_regions_that_cannot_reach_each_other_own_no_stripes():
+def test_regions_that_cannot_reach_each_other_exchange_no_stripes():
     def story():
         world = seated("aaabbbcdd", striped=True)
         cut(world, "ab")
         assert longest_gap_s(world, 15) < 3 and world.whole()
 
-    assert_needs_its_rule(story, sum_coordinator, "parted_members", lambda _: ())
+    assert_needs_its_rule(story, Deadlines, "overdue", lambda *_: Overdue([], []))
 
 
 @pytest.mark.parametrize("seed", range(6))

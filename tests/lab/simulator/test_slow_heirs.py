@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmfill.group.leader.sum_coordinator import SumCoordinator
+from swarmfill.group.leader.deadlines import Deadlines, Overdue
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.sidecar import Sidecar
 from tests.lab.simulator import stripes
@@ -121,7 +121,7 @@ def test_a_sum_in_stripes_is_closed_without_at_most_a_third_of_the_members(monke
     stripes.slow_down(world, "w3", 0.5)
     world.run_until(lambda: view(world).resting == ["w3"], "it does not rest")
     stripes.slow_down(world, "w4", 1.0)
-    monkeypatch.setattr(SumCoordinator, "_clogging", lambda *_: "w4")
+    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], ["w4"]))
     step = view(world).step
     take_steps(world, 4)
     assert all("w4" in contributors(world, step + later) for later in (1, 2, 3))

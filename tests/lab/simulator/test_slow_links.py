@@ -7,7 +7,8 @@ import pytest
 from swarmfill.group import events
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.leader import voters
-from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.group.leader.deadlines import Deadlines, Overdue
+from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.messages import StripePlan
 from swarmfill.lab.simulator.model import Host
 from swarmfill.worker.life.repairing import Repairing
@@ -98,7 +99,7 @@ def a_rest_ends_when_every_other_trainer_has_gone():
         (it_loses_its_seat_and_still_counts_now_and_then, voters, "spared", lambda *_: set()),
         (
             a_rest_ends_when_every_other_trainer_has_gone,
-            SlowLinks,
+            Latecomers,
             "between_steps",
             lambda self, *_: self._context.view.slow_links,
         ),
@@ -166,9 +167,9 @@ def an_overlapped_sum_closes_without_an_owner_that_has_slowed():
 def test_a_sum_closes_at_its_deadline():
     assert_needs_its_rule(
         an_overlapped_sum_closes_without_an_owner_that_has_slowed,
-        SlowLinks,
-        "too_slow_for",
-        lambda *_: [],
+        Deadlines,
+        "overdue",
+        lambda *_: Overdue([], []),
     )
 
 
@@ -223,7 +224,7 @@ def test_owners_that_slow_down_together_give_up_their_stripes_in_one_new_plan():
         world.timeline.run(0.1)  # Until a trainer has applied it.
         assert contributors(world, view(world).step) == {*world.workers}
 
-    assert_needs_its_rule(story, SlowLinks, "relieve_owners", lambda *_: False)
+    assert_needs_its_rule(story, Deadlines, "overdue", lambda *_: Overdue([], []))
 
 
 def test_members_that_become_too_slow_together_are_all_left_out_by_one_new_plan():
@@ -252,8 +253,8 @@ def test_a_stable_standby_whose_link_is_slow_is_named_and_hands_the_lead_on():
     world.run_until(lambda: not view(world).slow_links, "it is still named")
 
 
-@pytest.mark.parametrize(("gbps", "is_named"), [(0.0012, True), (0.003, False)])
-def test_a_leader_is_blamed_for_a_small_update_only_if_its_link_crawls(gbps, is_named):
+@pytest.mark.parametrize(("gbps", "is_named"), [(0.0012, True), (0.003, True), (0.01, False)])
+def test_a_leader_is_blamed_for_a_small_update_only_if_its_link_cannot_keep_pace(gbps, is_named):
     world, _, _ = slowed("w0", gbps, "aaaa", striped=True, update_bytes=200_000, period_s=0.4)
     for each in world.live():
         each.sidecar.node.context.heavy_bytes = 1 << 18  # The simulator takes all for heavy.

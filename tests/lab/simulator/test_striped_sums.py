@@ -10,6 +10,7 @@ from swarmfill.group import context
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum
+from swarmfill.group.leader.deadlines import Deadlines, Overdue
 from swarmfill.group.leader.sum_coordinator import SumCoordinator
 from swarmfill.group.messages import Decided, Offer, Part
 from swarmfill.lab.simulator.model import Host
@@ -121,7 +122,7 @@ def test_an_owner_that_slows_to_a_crawl_costs_one_gap(name):
 
 
 def test_without_cutting_it_the_gap_is_long(monkeypatch):
-    monkeypatch.setattr(SumCoordinator, "_cut_laggard", lambda *_: 0)
+    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))
     with pytest.raises((AssertionError, Violation)):
         owner_slows("w1")
 
@@ -241,7 +242,7 @@ def test_a_member_whose_copy_crawls_is_not_waited_for():
 
 
 def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeypatch, caplog):
-    monkeypatch.setattr("swarmfill.group.leader.sum_coordinator._REMEMBERED_S", 1.0)
+    monkeypatch.setattr("swarmfill.group.leader.blame._UNFIT_S", 1.0)
     world = group("aaaa", striped=True, update_bytes=100 << 20, step_s=3.0)
     take_steps(world, 8)
     world.timeline.run(1)

@@ -12,7 +12,10 @@ keeps the links busy while the step is decided and applied. See journal/two-sums
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable
+import statistics
+import struct
+from collections.abc import Collection, Iterable
+from itertools import islice
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,14 +23,23 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.holdouts import Hop, Lack, Reports
 from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import Contribute
 from swarmfill.group.exchange import Exchange
-from swarmfill.group.failure_detector import Peer
-from swarmfill.group.messages import MAX_CLOGGED, MAX_DIGESTS, StripePlan, Tally
+from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
+from swarmfill.group.messages import MAX_DIGESTS, Lacks, StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
 """After a proposal, how long stripes may stand still, and how long they may take in all."""
+
+_BRISK_S = 0.3
+
+_REROUTING_S = 2.0
+"""How long a member below a late one may need to get the last update from the leader."""
+
+_QUIET_S = 2.25 * HEARTBEAT_S
+"""What a member said before so long a silence no longer counts."""
 
 
 class Headway(NamedTuple):
@@ -35,8 +47,7 @@ class Headway(NamedTuple):
 
     moved_bytes: int = 0
     """It grows while anything is received, added or hashed."""
-    clogged: tuple[str, ...] = ()
-    """Members for which far more waits than their streams carry."""
+    awaited: stripes.Awaited = stripes.Awaited()
     summed: Summed | None = None
     rate: int = 0
     """The most bytes a second that it has sent."""
@@ -44,8 +55,6 @@ class Headway(NamedTuple):
     """The largest magnitude in the total, which only the leader measures."""
     link_s: tuple[float, float] = (0.0, 0.0)
     """How long its link takes to send and to receive one update, or 0 while that is unknown."""
-    stuck: tuple[str, ...] = ()
-    """Those of the `clogged` whose streams used to work, and now carry nothing."""
     checksum: int | None = None
     """Once it has done its share of the sum."""
     has_lost_streams: bool = False
@@ -63,13 +72,30 @@ class Attempts:
         self.holders = 0
         """The ranks that hold the total of this plan."""
         self._receivers = self._below = 0
-        self._awaits_gradient = False
-        self._moved_at, self._offered_at = 0.0, math.inf
+        self._awaits_gradient = self._has_entered = False
+        self._slack_s: float | None = None
+        self._followed_at = self._started_at = self._moved_at = 0.0
+        self._offered_at = math.inf
 
     @property
     def settled(self) -> bool:
         """Whether every member at or below this one holds the total."""
         return self.headway.summed is not None and not self._below & ~self.holders
+
+    @property
+    def age_s(self) -> float:
+        return self._context.clock.now - self._followed_at
+
+    @property
+    def is_dragging(self) -> bool:
+        """The leader may soon need to know who holds the sum up, so the tally should not wait."""
+        is_old = self._context.clock.now - self._started_at > _BRISK_S
+        return self.exchange is not None and is_old and not self.settled
+
+    def leaves_out(self, name: str) -> bool:
+        """The leader has stopped waiting for this member, so nobody else should."""
+        is_revised = self.plan is not None and self.plan.attempt[2] > 0
+        return is_revised and not self._receivers & self._context.topology.mask(name)
 
     def offered(self) -> None:
         """The round's update has been proposed, and this worker does not hold it."""
@@ -89,10 +115,11 @@ class Attempts:
         view = self._context.view
         contributors = bits.unpack(plan.contributors, len(view.slots))
         receivers = bits.unpack(plan.receivers, len(view.slots))
-        bits.unpack(plan.unfit, len(view.slots))
+        for ranks in plan.unfit, plan.renewed:
+            bits.unpack(ranks, len(view.slots))
         layout = stripes.layout(view, plan)
-        nested = contributors and not contributors & ~receivers and plan.leader in layout.everyone
-        nested = nested and (not any(plan.shares) or layout.owners.keys() <= layout.contributors)
+        nested = contributors and not contributors & ~receivers and plan.leader in layout.homes
+        nested = nested and (not any(plan.shares) or layout.loses_nothing)
         nested = nested and max(len(plan.shares), len(plan.rates)) <= len(view.slots)
         if not nested or not view.is_striped(plan.length) or plan.length % view.unit_bytes:
             raise ProtocolError("a plan's members or length are impossible")
@@ -100,6 +127,9 @@ class Attempts:
     def poll(self, contribution: Contribute | None) -> None:
         """`contribution` is the one that this worker has entered."""
         self._drop_outdated()
+        self._has_entered = contribution is not None
+        if contribution and contribution.period_s:
+            self._slack_s = contribution.slack_s
         for peer in self._context.peers.table.values():
             plan = peer.state.plan
             if plan and self._is_newer(plan) and self._context.is_member(peer):
@@ -117,8 +147,10 @@ class Attempts:
 
     def follow(self, plan: StripePlan, contribution: Contribute | None) -> None:
         context, view, me = self._context, self._context.view, self._context.me.name
+        self._followed_at = self._followed_at if plan is self.plan else context.clock.now
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
-        self._moved_at, context.early_exchange = context.clock.now, None
+        self._started_at = self._moved_at = context.clock.now
+        context.early_exchange = None
         contribution = contribution or self._early_gradient()
         if plan.cells and any(plan.shares):
             context.last_plan = plan, view.slots
@@ -141,10 +173,12 @@ class Attempts:
         names = {name for duty in duties for name in (duty.parent, *duty.followers)}
         peers = {name: member for name, member in view.members.items() if name in names}
         owners = frozenset(stripes.owners(view, plan))
+        renewed = stripes.names_in(view, plan.renewed)
         return Exchange(
             *(view.run, plan, view.reduction, duties, contribution, view.members, peers, me),
             owners,
             contribution.step if contribution else view.step,
+            frozenset(view.members if me.name in renewed else renewed),
         )
 
     def _early_gradient(self, steps_ahead: int = 0) -> Contribute | None:
@@ -157,7 +191,7 @@ class Attempts:
             return
         if (early := self._early_gradient(1)) and context.view.is_striped(len(early.payload)):
             last, length = present.plan, len(early.payload)
-            plan = replace(last, length=length, continues=last.attempt, fresh=False)
+            plan = replace(last, length=length, continues=last.attempt, fresh=False, renewed=b"")
             context.early_exchange = self._exchange_for(plan, early)
 
     def _drop_outdated(self) -> None:
@@ -186,10 +220,14 @@ class Attempts:
             return None
         below = self.tallies(map(context.peer, context.children()))
         moved_bytes = self.headway.moved_bytes + sum(each.moved_bytes for each in below)
-        clogged = [(me, name) for name in self.headway.clogged]
-        clogged += (edge for each in below for edge in each.clogged)
-        stuck = [(me, name) for name in self.headway.stuck]
-        stuck += (edge for each in below for edge in each.stuck)
+        lacks, quiet = self._lacks_of(context.children())
+        if context.ranked and (own := self._lack()):
+            ranks = [context.topology.rank[n] for n in own.senders if n in context.topology.rank]
+            lacks[context.topology.rank[me]] = (
+                own.hop,
+                struct.pack(f"<{len(ranks)}H", *ranks),
+                own.at_s,
+            )
         rates = {rank: rate for each in below for rank, rate in each.rates.items()}
         if self.headway.summed and self.headway.rate and context.ranked:
             rates[context.topology.rank[me]] = self.headway.rate
@@ -203,13 +241,68 @@ class Attempts:
             self.plan.attempt,
             bits.pack(self.holders),
             moved_bytes % (1 << 62),
-            tuple(clogged[:MAX_CLOGGED]),
+            lacks,
             rates,
             tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
-            tuple(stuck[:MAX_CLOGGED]),
+            bits.pack(quiet),
             checksums,
             self.headway.has_lost_streams or any(each.has_lost_streams for each in below),
+            self._usual_slack_s(below),
         )
+
+    @property
+    def slack_s(self) -> float | None:
+        """For the leader, as `Tally` has it. Descriptions would be held up by a holdout."""
+        return self._usual_slack_s(self.tallies(self._context.peers.table.values()))
+
+    def _usual_slack_s(self, tallies: list[Tally]) -> float | None:
+        said = [s for s in (self._slack_s, *(each.slack_s for each in tallies)) if s is not None]
+        return statistics.median_high(said) if said else None
+
+    def reports(self, direct: Collection[str], late: Iterable[str]) -> Reports:
+        """For the leader. Plans and reports may be held up by the `late`, as by the quiet."""
+        context, view, me = self._context, self._context.view, self._context.me.name
+        below = (name for name in (*direct, *context.children()) if name in view.ranked)
+        reports, quiet = self._lacks_of(name for name in below if name != me)
+        awaited = self._receivers & context.active
+        lacks = {me: own} if (own := self._lack()) else {}
+        for rank in bits.ranks(awaited):
+            if report := reports.get(rank):
+                ranks = struct.unpack_from(f"<{len(report[1]) // 2}H", report[1])
+                senders = (view.slots[n] for n in ranks if awaited >> n & 1)
+                lacks[view.slots[rank]] = Lack(report[0], tuple(senders), report[2])
+        quiet_names = {view.slots[rank] for rank in bits.ranks(quiet & awaited)} - lacks.keys()
+        unreported = {view.slots[n] for n in bits.ranks(awaited & ~self.holders)} - lacks.keys()
+        below_late = (context.topology.subtree(name) for name in {*quiet_names, *late})
+        rerouted = direct if self.age_s > _REROUTING_S else ()
+        unseen = {n for n in unreported if not (n in rerouted and context.confirms(n))}
+        hidden = unseen & {n for each in below_late for n in islice(each, 1, None)} - quiet_names
+        return Reports(lacks, (unreported | quiet_names) - hidden - {me}, hidden, self.age_s)
+
+    def _lack(self) -> Lack | None:
+        """None once it holds the total, or if it takes no part."""
+        is_early = bool(self.exchange and self.exchange.contribution) and not self._has_entered
+        if self._awaits_gradient or is_early:
+            return Lack(Hop.FROM_TRAINER)
+        if not (self.exchange and self.plan) or self.headway.summed:
+            return None
+        layout = stripes.layout(self._context.view, self.plan)
+        lack = layout.lack(self._context.me.name, self.headway.awaited)
+        return lack._replace(at_s=self.age_s)
+
+    def _lacks_of(self, names: Iterable[str]) -> tuple[Lacks, int]:
+        """What is lacking at and below these members, and the ranks there that have gone quiet."""
+        context, lacks, quiet = self._context, Lacks(), 0
+        for name in names:
+            peer = context.peer(name)
+            heard_at = max(peer.heard_at, peer.watched_since or context.clock.now)
+            if context.clock.now - heard_at > _QUIET_S + context.clock.allowance_s:
+                quiet |= context.topology.mask(name)
+                continue
+            for tally in self.tallies([peer]):
+                lacks |= tally.lacks
+                quiet |= int.from_bytes(tally.quiet, "little") & self._receivers
+        return lacks, quiet
 
     def checksums(self) -> list[int]:
         """For the leader: its own entry and every contributor's, or none while one is missing."""
@@ -226,6 +319,10 @@ class Attempts:
         """Whether another member holds the same total as this one."""
         summed, others = self.headway.summed, self.tallies(self._context.peers.table.values())
         return bool(summed and any(summed.digest in each.digests for each in others))
+
+    def all_tallies(self) -> list[Tally]:
+        """For the leader, with its own."""
+        return [*self.tallies(self._context.peers.table.values()), *filter(None, [self.tally()])]
 
     def tallies(self, peers: Iterable[Peer]) -> list[Tally]:
         present = self.plan and (self._round, self.plan.attempt)

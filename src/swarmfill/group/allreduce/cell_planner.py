@@ -43,6 +43,11 @@ class CellPlanner:
             self._last = basis, self._plan_anew(view, candidates, rates)
         return self._last[1]
 
+    def move_on(self, names: Collection[str], view: View) -> None:
+        """Those of them that send to another region's owners try a further region's next time."""
+        for name in names:
+            self._cells, self._last = cells.move_on(self._cells, name, view.trees), None
+
     def _plan_anew(
         self, view: View, candidates: Collection[str], rates: Mapping[str, float]
     ) -> _Planned:

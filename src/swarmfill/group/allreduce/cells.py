@@ -110,6 +110,19 @@ def add(cells: Sequence[Cell], regions: Mapping[str, str]) -> tuple[Cell, ...]:
     return tuple(grown)
 
 
+def move_on(
+    cells: Sequence[Cell], name: str, trees: Mapping[str, Sequence[str]]
+) -> tuple[Cell, ...]:
+    """A member that sends to another region's owners goes to those of the next region."""
+    home = next((cell for cell in cells if name in cell.others), None)
+    if home is None or name in trees.get(home.region, ()):
+        return tuple(cells)
+    regions = [*dict.fromkeys(cell.region for cell in cells)]
+    left = home._replace(others=tuple(each for each in home.others if each != name))
+    following = regions[(regions.index(home.region) + 1) % len(regions)]
+    return add([left if cell is home else cell for cell in cells], {name: following})
+
+
 def attended(cell: Cell, owners: Collection[str], receivers: Collection[str]) -> Cell:
     """The cell in one sum. Whoever has a seat but owns nothing this time only receives."""
     seats = tuple(name if name in owners else "" for name in cell.seats)

@@ -7,6 +7,7 @@ or disjoint, however they were rerouted, and the leader can always combine what 
 from __future__ import annotations
 
 import math
+import statistics
 from collections.abc import Iterable
 
 import msgspec
@@ -115,6 +116,20 @@ class Round:
     @property
     def age_s(self) -> float:
         return self._context.clock.now - self._began
+
+    @property
+    def period_s(self) -> float:
+        """For the leader: the training that the step stands for. 0 if trainers wait for the sum."""
+        timings = self.collection.total().timings.values()
+        return statistics.median([each.period_s for each in timings if each.period_s] or [0.0])
+
+    @property
+    def must_count(self) -> list[str]:
+        """For the leader: those whose trainers have asked for `Patience`."""
+        timings, slots = self.collection.total().timings, self._context.view.slots
+        return [
+            slots[rank] for rank, each in timings.items() if each.must_count and rank < len(slots)
+        ]
 
     def receive(self, name: str, part: Part, payload: Payload) -> None:
         view, topology = self._context.view, self._context.topology
@@ -273,6 +288,8 @@ class Round:
 
     def _awaits(self, child: str) -> bool:
         context = self._context
+        if self.attempts.leaves_out(child):
+            return False
         if context.resting:
             return False  # Its children send their parts straight to the leader.
         return (

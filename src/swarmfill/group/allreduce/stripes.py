@@ -11,6 +11,7 @@ import bisect
 import functools
 import itertools
 import statistics
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import cells
 from swarmfill.group.allreduce.cells import Cell
+from swarmfill.group.allreduce.holdouts import Hop, Lack
 from swarmfill.group.exchange import Duty
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import CellPlan, StripePlan
@@ -42,6 +44,13 @@ _SCATTER = 0.7548776662466927, 0.5698402909980532, 0.41421356237309515
 """Their multiples cover the unit cube evenly from the start, so every link is busy at once."""
 
 
+class Awaited(NamedTuple):
+    """The members from which some stripe has yet to come."""
+
+    terms: tuple[str, ...] = ()
+    totals: tuple[str, ...] = ()
+
+
 class StripeLayout(NamedTuple):
     """Who takes part in one plan, by name."""
 
@@ -49,7 +58,33 @@ class StripeLayout(NamedTuple):
     owners: Mapping[str, int]
     """With their shares."""
     contributors: frozenset[str]
-    everyone: frozenset[str]
+    homes: Mapping[str, Cell]
+    """Everybody's cell."""
+    roots: tuple[Cell, ...]
+    """The cells whose owners add stripes up for the whole group."""
+
+    @property
+    def loses_nothing(self) -> bool:
+        """An owner that gives nothing sends nothing up, so nobody's values may pass through it."""
+        idle = {self.homes[name].region for name in self.owners.keys() - self.contributors}
+        if idle and any(self.homes[name].region in idle for name in self.contributors):
+            return False
+        return idle.isdisjoint(cell.region for cell in self.roots)
+
+    def lack(self, me: str, awaited: Awaited) -> Lack:
+        home = self.homes[me]
+
+        def distance(name: str) -> int:
+            cell = self.homes[name]
+            return 0 if cell is home else 1 if cell.region == home.region else 2
+
+        hops = {name: Hop.FROM_OWNER - distance(name) for name in awaited.totals}
+        hops |= {name: Hop.TO_OWNER + distance(name) for name in awaited.terms}
+        first = Hop(min(hops.values(), default=Hop.FROM_OWNER))
+        return Lack(first, tuple(name for name, hop in hops.items() if hop == first))
+
+
+_Trees = tuple[tuple[str, tuple[str, ...]], ...]
 
 
 class _Roles(NamedTuple):
@@ -60,6 +95,7 @@ class _Roles(NamedTuple):
     contributors: bytes
     shares: bytes
     cells: tuple[CellPlan, ...]
+    remote: tuple[str, ...]
 
 
 def names_in(view: View, packed: bytes) -> tuple[str, ...]:
@@ -106,7 +142,7 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
     size = min(plan.length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, plan.length // 4), 2 * plan.length // _MOST_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
-    return _duties(found.cells, found.contributors, plan.length, size, me)
+    return _duties(found.cells, found.roots, found.contributors, plan.length, size, me)
 
 
 def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
@@ -116,7 +152,9 @@ def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
 
 def layout(view: View, plan: StripePlan) -> StripeLayout:
     """Raises `ProtocolError` unless the plan has everybody in one cell that has an owner."""
-    roles = _Roles(plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells)
+    roles = _Roles(
+        plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells, plan.remote
+    )
     return _layout(roles, view.slots, (*view.trees.items(),), (*plan.guests.items(),))
 
 
@@ -124,7 +162,7 @@ def layout(view: View, plan: StripePlan) -> StripeLayout:
 def _layout(
     plan: _Roles,
     slots: tuple[str, ...],
-    trees: tuple[tuple[str, tuple[str, ...]], ...],
+    trees: _Trees,
     guests: tuple[tuple[str, str], ...],
 ) -> StripeLayout:
     receivers, given = _names_in(slots, plan.receivers), zip(slots, plan.shares, strict=False)
@@ -138,20 +176,44 @@ def _layout(
         owning = owning or {plan.leader: 1}
         regions = {name: region for region, names in trees for name in names} | dict(guests)
         found = cells.deal(owning, [*everyone], regions)
+    found = _without_strangers(found, plan.remote, trees)
     members = [name for cell in found for name in cell.members]
     if sorted(members) != sorted(everyone) or not all(any(cell.seats) for cell in found):
         raise ProtocolError("a plan's cells do not match its members")
     contributors = frozenset(_names_in(slots, plan.contributors))
-    return StripeLayout(found, owning, contributors, frozenset(everyone))
+    homes = {name: cell for cell in found for name in cell.members}
+    roots = tuple(cell for cell in found if cell.region not in plan.remote) or found
+    return StripeLayout(found, owning, contributors, homes, roots)
+
+
+def _without_strangers(
+    every_cell: tuple[Cell, ...], remote: Collection[str], trees: _Trees
+) -> tuple[Cell, ...]:
+    """Members with no owner in their own region send to the regions that everybody reaches."""
+    hubs = [cell for cell in every_cell if cell.region not in remote]
+    if not remote or not hubs:
+        return every_cell
+    regions = {name: region for region, names in trees for name in names}
+    kept, strangers = list[Cell](), dict[str, str]()
+    for cell in (each for each in every_cell if each.region in remote):
+        own = tuple(name for name in cell.others if regions.get(name) == cell.region)
+        strangers |= {name: "" for name in cell.others if name not in own}
+        kept.append(cell._replace(others=own))
+    return *cells.add(hubs, strangers), *kept
 
 
 @functools.lru_cache(maxsize=16)
 def _duties(
-    every_cell: tuple[Cell, ...], contributors: frozenset[str], length: int, size: int, me: str
+    every_cell: tuple[Cell, ...],
+    roots: tuple[Cell, ...],
+    contributors: frozenset[str],
+    length: int,
+    size: int,
+    me: str,
 ) -> tuple[Duty, ...]:
     home = next(cell for cell in every_cell if me in cell.seats or me in cell.others)
     cell_peers = tuple(name for name in home.members if name != me)
-    bounds = tuple(itertools.accumulate(sum(cell.shares) for cell in every_cell))
+    bounds = tuple(itertools.accumulate(sum(cell.shares) for cell in roots))
     regions: dict[str, list[Cell]] = {}
     for cell in every_cell:
         regions.setdefault(cell.region, []).append(cell)
@@ -161,7 +223,7 @@ def _duties(
         parent: str | None = home.owner(place)
         followers: tuple[str, ...] = ()
         if parent == me:
-            root = every_cell[bisect.bisect(bounds, root_turn * bounds[-1])]
+            root = roots[bisect.bisect(bounds, root_turn * bounds[-1])]
             heads = {region: own[int(head_turn * len(own))] for region, own in regions.items()}
             heads[root.region] = root
             above = root if heads[home.region] is home else heads[home.region]
@@ -189,6 +251,8 @@ class Circuit:
         self._duties, self._in_place = duties, in_place
         self._awaited = [{*duty.feeders} for duty in duties]
         self._whole = [False] * len(duties)
+        self._terms = Counter(name for duty in duties for name in duty.feeders)
+        self._totals = Counter(duty.parent for duty in duties if duty.parent)
         self.whole_stripes = 0
         """So many of the first hold their totals."""
         self._ships: list[Ship] = []
@@ -205,11 +269,17 @@ class Circuit:
     def complete(self) -> bool:
         return self.whole_stripes == len(self._duties)
 
+    @property
+    def awaited(self) -> Awaited:
+        return Awaited(tuple(+self._terms), tuple(+self._totals))
+
     def landed(self, stripe: int, sender: str) -> None:
         if sender == self._duties[stripe].parent:
+            self._totals[sender] -= 1
             self._spread(stripe)
         elif sender in (awaited := self._awaited[stripe]):
             awaited.remove(sender)
+            self._terms[sender] -= 1
             if not awaited:
                 (self.summed if self._in_place else self._sums.append)(stripe)
 

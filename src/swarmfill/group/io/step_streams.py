@@ -13,7 +13,6 @@ import math
 import os
 import struct
 import time
-from collections import deque
 from collections.abc import Collection
 
 from swarmfill import _native
@@ -37,9 +36,7 @@ _UNANSWERED_S = 1.0
 """Then the sender dials, in case it is the one that cannot be reached."""
 _REVERSE_STREAMS = 8
 _FILLER_SINK = 0
-_RATE_S, _CLOGGED_S = 0.5, 2.0
-_LOST_S = 0.4
-_STUCK_S, _LOOK_S = 0.8, 0.15
+_LOST_S, _LOOK_S = 0.4, 0.15
 """A longer time between two looks does not count, since this process was held up."""
 _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
 """A block's label has a field for its step, in which a stripe carries its weight."""
@@ -64,25 +61,7 @@ class Outbound:
         self._is_awaited = False
         self._arrived_bytes, self._still_s, self._looked_at = 0, 0.0, self.used_at
         self._doubted_at_bytes = 0
-        self._samples: deque[tuple[float, int]] = deque()
-        """When it was looked at while it had something to send, and what had arrived by then."""
         self.look()
-
-    @property
-    def clogged(self) -> bool:
-        """What waits needs so long that the sum would be done sooner by beginning again."""
-        if len(self._samples) < 2:
-            return False
-        (then, before), (now, arrived_bytes) = self._samples[0], self._samples[-1]
-        limit_bytes = (
-            (arrived_bytes - before) / (now - then) * max(_CLOGGED_S, (now - self.used_at) / 2)
-        )
-        return now - then >= _RATE_S and self._waiting_bytes > limit_bytes
-
-    @property
-    def is_stuck(self) -> bool:
-        """Its streams used to work, and nothing of what waits has arrived for a while."""
-        return self._arrived_bytes > 0 and self._still_s > _STUCK_S
 
     def doubt(self) -> None:
         """The network has lost another connection to the receiver, and so perhaps these."""
@@ -139,7 +118,6 @@ class Outbound:
             self._outlet.steer(1 << 62, dials, 0.0)
         self.sink = reserved or self.reserve()
         self._is_awaited, self.used_at = True, time.monotonic()
-        self._samples.clear()
 
     def ship(self, stripe: int, data: memoryview, weight: float, sink: int = 0) -> None:
         (label,) = _LABEL.unpack(_WEIGHT.pack(weight))
@@ -165,14 +143,7 @@ class Outbound:
         self._still_s = self._still_s + min(now - self._looked_at, _LOOK_S) if is_still else 0.0
         self._arrived_bytes, self._looked_at = max(arrived_bytes, self._arrived_bytes), now
         needed = self._expected and now - self.used_at < 2 * _UNANSWERED_S
-        if not self._waiting_bytes:
-            self._samples.clear()
-        else:
-            needed = True
-            self._samples.append((now, arrived_bytes))
-            while len(self._samples) > 2 and now - self._samples[1][0] >= _RATE_S:
-                self._samples.popleft()
-        if needed and not count and now - self._dialed_at > _UNANSWERED_S:
+        if (needed or self._waiting_bytes) and not count and now - self._dialed_at > _UNANSWERED_S:
             self._dialed_at = now
             self._accept()
             _dial(self._outlet, self._address, _REVERSE_STREAMS)

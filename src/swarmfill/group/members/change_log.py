@@ -90,6 +90,8 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
         )
     for name in sorted(before.slow_links.keys() - after.slow_links.keys() & after.ranked.keys()):
         log.info("The link of %s keeps up again, at step %d.", name, after.step)
+    for sender, receiver in sorted({*after.apart} - {*before.apart}):
+        log.warning("Stripes from %s do not reach %s, so the sums go round.", sender, receiver)
     for name in sorted({*record.undialable}.difference(before.undialable)):
         log.log(
             logging.WARNING if name == me else logging.INFO,

@@ -144,7 +144,8 @@ class Heartbeats:
                 call=office.roll.number if office and name in office.roll.called else 0,
                 present=peer.state.call,
             )
-            if state != peer.told or now - peer.told_at >= HEARTBEAT_S:
+            is_urgent = attempts.is_dragging and (is_up or peer.state.want)
+            if state != peer.told or now - peer.told_at >= HEARTBEAT_S / (4 if is_urgent else 1):
                 self._send(peer, state, self._gossip(replica, peer, shared, is_up, caught_up))
 
     def _gossip(

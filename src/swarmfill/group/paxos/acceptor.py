@@ -166,7 +166,7 @@ class LogReplica:
         agreement.poll()
         self.round.poll(self.leader, leaving)
         if office := self._office():
-            office.inquiry.poll(self.round.collection, office.roll.called)
+            office.inquire(self.round)
             self.round.set_pace(list(office.inquiry.direct))
             if agreement.may_propose() and (
                 draft := office.next_record(self.round, agreement.ballot)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import array
+from collections import defaultdict, deque
 from typing import Protocol, cast
 
 from swarmfill.group.allreduce.attempts import Headway
@@ -15,7 +16,6 @@ from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.timeline import Lane
 
-_CLOGGED_S, _CRAWLING_S = 0.5, 2.0
 _KEPT_RECORDS = 16
 _Tag = tuple[bytes, StripePlan]
 
@@ -35,9 +35,9 @@ class _Job:
         self.exchange, self.tag = exchange, _tag(exchange)
         self.circuit = Circuit(exchange.duties, exchange.contribution is not None)
         self.values: dict[tuple[int, str | None], list[float]] = {}
-        self.stuck: dict[str, float] = {}
-        """Since when its streams to each have carried next to nothing."""
         self.summed: Summed | None = None
+        self.is_void = False
+        """It was given up, so what it has yet to send is taken back."""
 
     def own(self, stripe: int) -> list[float]:
         own, (start, stop) = self.exchange.contribution, self.exchange.duties[stripe][:2]
@@ -56,17 +56,21 @@ class Exchanger:
         self._waiting: dict[tuple[str, int, bool], tuple[_Tag, dict[int, list[float]]]] = {}
         """The stripes that have yet to be taken, of each sender's last plan after a record, and of
         the sum that it has started early beside that."""
+        self._queues = defaultdict[str, deque[tuple[_Job, int, list[float]]]](deque)
+        """By receiver. The first is on the link, which the receivers thus share evenly."""
 
     def pursue(self, exchange: Exchange | None, early: Exchange | None = None) -> None:
+        before = self._job, self._early_job
         self._job, self._early_job = self._job_for(exchange), self._job_for(early)
+        for job in before:
+            if job and job not in (self._job, self._early_job):
+                is_replaced = exchange is not None and exchange.step == job.exchange.step
+                job.is_void = is_replaced or not job.summed
 
     def tick(self) -> None:
         if job := self._job:
-            now = self._world.timeline.now
-            clogged = tuple(name for name, at in job.stuck.items() if now - at > _CLOGGED_S)
-            rate = int(self._sidecar.host.gbps * 1e9 / 8)
-            link_s = self._world.job.update_bytes / rate
-            headway = Headway(len(job.values), clogged, job.summed, rate, 0.0, (link_s, link_s))
+            rate, link_s = self._measure(job.exchange.plan.length)
+            headway = Headway(len(job.values), job.circuit.awaited, job.summed, rate, 0.0, link_s)
             self._sidecar.on_headway(job.exchange, headway._replace(checksum=0))
 
     def receive(self, sender: str, tag: _Tag, stripe: int, values: list[float]) -> None:
@@ -77,6 +81,12 @@ class Exchanger:
             self._waiting[key] = tag, {}
         self._waiting[key][1][stripe] = values
         self._advance_all()
+
+    def _measure(self, length: int) -> tuple[int, tuple[float, float]]:
+        """As `Headway` has them. A real member has to find its rates out."""
+        rate = int(self._sidecar.host.gbps * 1e9 / 8)
+        link_s = self._world.job.update_bytes / rate
+        return rate, (link_s, link_s)
 
     def _job_for(self, exchange: Exchange | None) -> _Job | None:
         if not exchange:
@@ -114,12 +124,24 @@ class Exchanger:
             self.tick()
 
     def _ship(self, job: _Job, name: str, stripe: int, values: list[float]) -> None:
-        if name not in job.exchange.peers:
-            return
-        network, me = self._world.network, self._sidecar.host.name
-        peer = cast("Driver | None", network.listening.get(name))
-        delay_s = network.stream_s(me, name, 4 * len(values))
-        if not peer or not network.flows(me, name) or (delay_s or 0.0) > _CRAWLING_S:
-            job.stuck.setdefault(name, self._world.timeline.now)
-        if peer and delay_s is not None:
-            peer.lane.later(delay_s, peer.exchanger.receive, me, job.tag, stripe, values)
+        if name in job.exchange.peers:
+            self._queues[name].append((job, stripe, values))
+            if len(self._queues[name]) == 1:
+                self._send_first(name)
+
+    def _send_first(self, name: str) -> None:
+        queue, network, me = self._queues[name], self._world.network, self._sidecar.host.name
+        while queue:
+            job, stripe, values = queue[0]
+            peer = cast("Driver | None", network.listening.get(name))
+            delay_s = None if job.is_void else network.stream_s(me, name, 4 * len(values))
+            if peer and delay_s is not None:
+                peer.lane.later(delay_s, peer.exchanger.receive, me, job.tag, stripe, values)
+                sent_s = max(delay_s - network.rtt_s(me, name) / 2, 0.0)
+                self._sidecar.lane.later(sent_s, self._send_next, name)
+                return
+            queue.popleft()
+
+    def _send_next(self, name: str) -> None:
+        self._queues[name].popleft()
+        self._send_first(name)

@@ -26,6 +26,9 @@ _LEAST_PERIOD_S = 0.1
 _LEAST_OF_LAST = 0.75
 """A step has room for at least this share of the syncs of the one before."""
 
+_SPARED_OVERLAP = 1 / 5
+"""The lag up to which latecomers are waited for. The rest is kept for faults."""
+
 
 class SyncPace(Stopwatch):
     def __init__(self, stride: float, now: float, founding: bool) -> None:
@@ -63,6 +66,11 @@ class SyncPace(Stopwatch):
         if self.busy_s(now) >= self.step_s + GRACE_S:
             return 0.0, 0.0
         return self.step_s, steps_left * self.step_s - self.busy_s(now)
+
+    def spare_s(self, now: float, steps_left: int, overlap: int) -> float:
+        """How long the group's step may wait for a member whose values are late."""
+        step_s, left_s = self.timing(now, steps_left)
+        return max(_SPARED_OVERLAP * overlap * (step_s or self._group_step_s) + min(left_s, 0), 0.0)
 
     def sending(self, now: float, steps_left: int) -> int | None:
         """Takes part in a step whose last sync is `steps_left` away.

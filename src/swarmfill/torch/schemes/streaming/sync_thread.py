@@ -212,6 +212,7 @@ class StreamingSyncThread(SyncThread):
             wanted_syncs = pace.sending(now, self._steps_left(len(syncs)))
             is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
             sync_s = pace.period_s if is_hidden else 0.0
+            slack_s = pace.spare_s(now, self._steps_left(), self._schedule.overlap)
         header, offers, spoiled = box.with_offers(self._offers, header, copies, resting, works)
         given = self._early.take(offers)
         rows, weight = (given, given.weight) if given else self._packer.pack(offers)
@@ -234,6 +235,7 @@ class StreamingSyncThread(SyncThread):
             note=notes.encoded(header, self.recipe, self._synced.memory.recipe),
             next_length=wanted_syncs and wanted_syncs * self._synced.offer_bytes,
             period_s=len(syncs) * sync_s,
+            slack_s=slack_s,
         )
 
     def _fitting(self, syncs: int) -> int:

@@ -1,0 +1,157 @@
+"""Finds the few members that a sum is waiting for, from what each says that it lacks.
+
+A stripe takes its hops in one order. A member that lacks nothing before some hop has all that it
+must send on it. So if that is lacking, the fault is at one of that edge's two ends, whatever the
+fault may be. Any other lack only follows from an earlier one. See journal/deadlines.md.
+"""
+
+from __future__ import annotations
+
+import enum
+import heapq
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+Edge = tuple[str, str]
+"""A sender and a receiver, which are both members or both regions."""
+
+
+class Hop(enum.IntEnum):
+    FROM_TRAINER = 0
+    TO_OWNER = 1
+    TO_REGION = 2
+    TO_ROOT = 3
+    FROM_ROOT = 4
+    FROM_REGION = 5
+    FROM_OWNER = 6
+
+
+class Lack(NamedTuple):
+    """The earliest hop by which a member has yet to get something, and from whom."""
+
+    hop: Hop
+    senders: tuple[str, ...] = ()
+    at_s: float = 0.0
+    """How long it had followed the plan when it said so. Reports take a while to climb."""
+
+
+class Holdouts(NamedTuple):
+    seen_s: Mapping[str, float] = {}
+    """For each, the time in the plan at which it was last seen to be one."""
+    edges: frozenset[Edge] = frozenset()
+    """Those that have yet to carry their stripes, between members that are heard."""
+
+    def others(self) -> defaultdict[str, set[str]]:
+        return _others(self.edges)
+
+
+class Reports(NamedTuple):
+    """What has reached the leader."""
+
+    lacks: Mapping[str, Lack]
+    """Of the members that have yet to hold the total."""
+    unheard: Collection[str]
+    """They should have reported."""
+    hidden: Collection[str]
+    """They report through one of those, so nothing is held against them."""
+    now_s: float
+
+
+def find(
+    reports: Reports,
+    most: int,
+    favored: str,
+    spared: Collection[str] = (),
+    suspects: Collection[str] = (),
+) -> Holdouts | None:
+    """None while the sum waits for more than `most` members, or for their trainers.
+
+    What the `spared` lack or owe is put down to the other ends. The `suspects` answer for all
+    their edges.
+    """
+    lacks, unheard, hidden, now_s = reports
+    most -= len(unheard) + sum(lack.hop is Hop.FROM_TRAINER for lack in lacks.values())
+    if most < 0:
+        return None
+    edges = frozenset(
+        (sender, name)
+        for name, lack in lacks.items()
+        for sender in lack.senders
+        if sender not in unheard and sender not in hidden
+        if lacks.get(sender, lack).hop >= lack.hop
+    )
+    forced = {a for edge in edges for a, b in (edge, edge[::-1]) if b in spared and a not in spared}
+    forced |= {end for edge in edges for end in edge}.intersection(suspects).difference(spared)
+    rest = (edge for edge in edges if not any(end in forced or end in spared for end in edge))
+    if (blamed := cover(rest, favored, most - len(forced))) is None or len(forced) > most:
+        return None
+    seen_s = dict.fromkeys((*sorted(forced), *blamed), 0.0)
+    for edge in edges:
+        for name in filter(seen_s.__contains__, edge):
+            seen_s[name] = max(seen_s[name], lacks[edge[1]].at_s)
+    return Holdouts(seen_s | dict.fromkeys(sorted(unheard), now_s), edges)
+
+
+def cover(edges: Iterable[Edge], favored: str, most: int) -> list[str] | None:
+    """Few ends that account for all the edges, the busiest first. None if it takes over `most`.
+
+    Nothing tells the ends of a lone edge apart. Both are given, unless one is `favored`, and they
+    count as one.
+    """
+    others = _others(edges)
+    queue = sorted((-len(ends), name == favored, name) for name, ends in others.items())
+    found: list[str] = []
+    while queue:
+        degree, is_favored, name = heapq.heappop(queue)
+        if not (ends := others[name]):
+            continue
+        if len(ends) != -degree:
+            heapq.heappush(queue, (-len(ends), is_favored, name))
+            continue
+        if (most := most - 1) < 0:
+            return None
+        found += [name, *(ends - {favored} if len(ends) == 1 else ())]
+        for end in ends:
+            others[end].remove(name)
+        ends.clear()
+    return found
+
+
+def _others(edges: Iterable[Edge]) -> defaultdict[str, set[str]]:
+    """For each end, those at the other ends of its edges."""
+    others: defaultdict[str, set[str]] = defaultdict(set)
+    for sender, receiver in edges:
+        others[sender].add(receiver)
+        others[receiver].add(sender)
+    return others
+
+
+def apart(edges: Iterable[Edge], regions: Mapping[str, str]) -> set[Edge]:
+    """The routes between regions on which more is lacking than one member could account for."""
+    routes: defaultdict[Edge, list[Edge]] = defaultdict(list)
+    for edge in edges:
+        if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
+            routes[route].append(edge)
+    return {route for route, lacking in routes.items() if cover(lacking, "", 1) is None}
+
+
+class Detour(NamedTuple):
+    remote: frozenset[str] = frozenset()
+    """The regions that are the root of no stripe, and so exchange nothing with each other."""
+    muted: frozenset[str] = frozenset()
+    """Those of them that only receive, since their parcels would reach no root."""
+
+
+def detour(broken: Collection[Edge], regions: Collection[str], favored: str) -> Detour:
+    """Leaves the roots to the regions that can exchange stripes with all that contribute."""
+    routes = [route for route in sorted(broken) if route[0] in regions and route[1] in regions]
+    muted: set[str] = set()
+    while routes and {*regions} <= {*muted, *(end for route in routes for end in route)}:
+        ends = [end for route in routes for end in route]
+        senders = {sender for sender, _ in routes}
+        worst = max(ends, key=lambda end: (ends.count(end), end in senders, end != favored))
+        muted.add(worst)
+        routes = [route for route in routes if worst not in route]
+    remote = muted.union(*routes)
+    return Detour() if remote >= {*regions} else Detour(frozenset(remote), frozenset(muted))

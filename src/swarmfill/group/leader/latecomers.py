@@ -1,0 +1,193 @@
+"""Remembers whose work comes late, whatever the cause, and says whom the steps go without.
+
+Such a member is named in the log, and rests: it keeps its rank, nobody waits for it, and it fetches
+the updates at its own pace. It is then tried again. See journal/deadlines.md.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from swarmfill.group.context import Context
+
+_MISSES, _DELAYS = 2, 3
+"""A member is named once so many steps have gone without it, or so many in a row have waited."""
+
+_CLEARING_SUMS = 4
+"""So many on time clear its record."""
+
+_BLOCKING_RESTS, _LEAST_REST_S, _FIRST_REST_S, _LONGEST_REST_S = 100, 20.0, 90.0, 600.0
+"""If trainers wait for the sums, a rest is so many times the delay, so trials cost them 1%. The
+first is shorter, since the fault may pass."""
+
+_OVERLAPPED_REST_S, _LONGEST_OVERLAPPED_REST_S = 4.0, 60.0
+"""Otherwise a trial costs only lag. Each that fails doubles the next rest."""
+
+_CATCHING_UP_S = 16.0
+"""A trial is put off for so long at most while the syncs are behind."""
+
+_BEHIND_S = _NEEDED_S = 5.0
+_MOST_DOUBLINGS = _TRAILING_STEPS = 4
+
+_LEVEL_STEP_S = 0.3
+"""Steps of this length leave a learner the time to say that it holds the last."""
+
+
+class Lateness(NamedTuple):
+    """Of one step that has values."""
+
+    missed: Mapping[str, float]
+    """Those that it waited for, so many seconds, and then went without."""
+    cut: Collection[str]
+    """Those of them that missed their deadlines. The others fell silent."""
+    delayed: Mapping[str, float]
+    """Those that count, and were waited for too long."""
+    kept: Collection[str]
+    """They are named if they are late, and never rest."""
+    is_overlapped: bool
+    is_behind: bool
+    """The trainers have no time to spare for a second chance, or for a trial."""
+
+
+@dataclass
+class _Record:
+    misses: int = 0
+    delays: int = 0
+    rests: int = 0
+    on_time: int = 0
+    rests_until: float = 0.0
+
+
+class Latecomers:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._records = defaultdict[str, _Record](_Record)
+        self._behind_since: dict[str, float] = {}
+        self._is_overlapped = False
+
+    def most_resting(self) -> int:
+        """Two thirds of the members get each update as it is decided.
+
+        Fewer could all leave, and be killed before the rest have the steps that they confirmed.
+        """
+        return len(self._context.view.ranked) // 3
+
+    def room(self, besides: Collection[str] = ()) -> int:
+        """How many more a step may go without."""
+        context, view = self._context, self._context.view
+        named = (n for n in view.slow_links if n in view.ranked and n != context.me.name)
+        return self.most_resting() - len({*besides, *view.resting, *filter(context.lagging, named)})
+
+    def patience(self, name: str) -> int:
+        """The factor on its deadline in a blocking step. So a slow link counts in the end."""
+        record = self._records.get(name)
+        return 1 << min(record.rests, _MOST_DOUBLINGS) if record else 1
+
+    def between_steps(self, missed: Collection[str], is_stuck: bool) -> dict[str, bool]:
+        """The view's next `slow_links`. Nobody rests while the step cannot end without them."""
+        context = self._context
+        view, me = context.view, context.me.name
+        has_room = not context.ranked or len(view.resting) < self.most_resting()
+        if me in missed and me not in view.slow_links and self.may_rest(me) and has_room:
+            return view.slow_links | {me: True}  # That record has another leader.
+        is_needed = len(view.resting) > self.most_resting()
+        if view.resting and (is_stuck or is_needed or not all(map(self.may_rest, view.resting))):
+            return dict.fromkeys(view.slow_links, False)
+        return view.slow_links
+
+    def is_stuck(self, unruled_s: float) -> bool:
+        return unruled_s > _NEEDED_S + 3 * self._context.last_step_s
+
+    def after_sum(self, step: Lateness) -> dict[str, bool]:
+        """The view's next `slow_links`, after a step that has values."""
+        view, behind = self._context.view, self._left_behind()
+        late_s = {**dict.fromkeys(behind, 0.0), **step.delayed, **step.missed}
+        self._is_overlapped = step.is_overlapped
+        links = self.after_step(step.is_behind)
+        for name in self._records.keys() - view.members.keys():
+            del self._records[name]
+        for name in sorted(
+            {*links, *self._records} & view.members.keys() - {*late_s, *view.resting}
+        ):
+            if self._clears(name):
+                links.pop(name, None)
+        for name in sorted(late_s.keys() & view.ranked.keys(), key=lambda n: (-late_s[n], n)):
+            if links.get(name) or not (self._is_habitual(name, step) or name in behind):
+                continue
+            has_room = self.room([name, *step.missed, *filter(links.get, links)]) >= 0
+            links[name] = has_room and self.may_rest(name) and name not in step.kept
+            if links[name]:
+                self._rest(name, late_s[name], step.is_overlapped)
+        return links
+
+    def after_step(self, is_behind: bool = False) -> dict[str, bool]:
+        """The view's next `slow_links`, after any step: the rests that are over have ended."""
+        view, now = self._context.view, self._context.clock.now
+        links = dict(view.slow_links)
+        least_s = _OVERLAPPED_REST_S if self._is_overlapped else _LEAST_REST_S
+        for name in view.resting:
+            record = self._records[name]
+            record.rests_until = record.rests_until or now + least_s  # Another leader's.
+            if now >= record.rests_until + is_behind * _CATCHING_UP_S and self._keeps_up(name):
+                links[name], record.rests_until = False, 0.0
+        return links
+
+    def may_rest(self, name: str) -> bool:
+        """A leader may only if it has a voter to hand over to."""
+        context, view = self._context, self._context.view
+        heirs = (n for n in view.voters if n not in (name, *view.undialable, *view.slow_links))
+        return name != context.me.name or any(map(context.confirms, heirs))
+
+    def _clears(self, name: str) -> bool:
+        """Notes a sum for which it was not late."""
+        record = self._records[name]
+        is_well = name in self._context.view.ranked or self._keeps_up(name)
+        record.delays, record.on_time = 0, (record.on_time + 1) * is_well
+        if is_clear := record.on_time >= _CLEARING_SUMS:
+            del self._records[name]
+        return is_clear
+
+    def _is_habitual(self, name: str, step: Lateness) -> bool:
+        """Notes one for which it was. One miss may come from a new path, or from a single link."""
+        record = self._records[name]
+        record.misses += name in step.missed
+        record.delays, record.on_time = record.delays + 1, 0
+        # With time to spare, a member that has rested may take some steps to draw level.
+        is_excused = step.is_overlapped and not step.is_behind and name not in step.missed
+        is_known = name in self._context.view.slow_links and not is_excused
+        is_urgent = step.is_behind and name in step.cut
+        return is_known or is_urgent or record.misses >= _MISSES or record.delays >= _DELAYS
+
+    def _rest(self, name: str, late_s: float, is_overlapped: bool) -> None:
+        record = self._records[name]
+        record.misses = record.delays = 0
+        factor = 1 << min(record.rests, _MOST_DOUBLINGS)
+        if is_overlapped:
+            rest_s = min(_OVERLAPPED_REST_S * factor, _LONGEST_OVERLAPPED_REST_S)
+        else:
+            most_s = min(_FIRST_REST_S * factor, _LONGEST_REST_S)
+            rest_s = min(max(_BLOCKING_RESTS * late_s, _LEAST_REST_S), most_s)
+        record.rests, record.rests_until = record.rests + 1, self._context.clock.now + rest_s
+
+    def _left_behind(self) -> list[str]:
+        """Those that have long been heard, and still lack updates that they have missed."""
+        context, now = self._context, self._context.clock.now
+        absent = (n for n in context.absentees if n in context.view.ranked and n != context.me.name)
+        behind = [name for name in absent if context.confirms(name) and context.lagging(name)]
+        behind = [name for name in behind if name not in context.view.resting]
+        self._behind_since = {name: self._behind_since.get(name, now) for name in sorted(behind)}
+        return [name for name, since in self._behind_since.items() if now - since > _BEHIND_S]
+
+    def _keeps_up(self, name: str) -> bool:
+        context = self._context
+        if name == context.me.name:
+            return True
+        state = context.peer(name).state
+        if self._is_overlapped and name in context.view.ranked:
+            # On a link that is nearly full it draws level only if a step waits for it.
+            return context.confirms(name) and state.step >= context.view.step - _TRAILING_STEPS
+        is_level = state.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
+        return context.confirms(name) and is_level and not context.far_behind(state.index)

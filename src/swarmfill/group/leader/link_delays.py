@@ -1,0 +1,74 @@
+"""Which links stand out, by the time that the updates' own bytes take on them."""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Iterable
+
+from swarmfill.group.context import Context
+from swarmfill.group.link_times import CRAWLING_S, DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
+from swarmfill.group.log.records import View
+
+_SLOWER, _FAR_SLOWER = 1.5, 3.0
+"""Than the usual link, and than its siblings'. A link that is not both is never blamed."""
+
+_COLD_STEPS, _ROUND_TRIPS = 8, 2
+"""A newcomer's first sums time TCP's slow start. Later ones still need round trips on any link."""
+
+
+def is_warm(view: View, name: str) -> bool:
+    return view.ranked.get(name, view.step) + _COLD_STEPS <= view.step
+
+
+def low_rates(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:
+    """In stripes: the bytes a second of links far slower than most. They only move shares.
+
+    While one member sends slowly, the others get the total slowly whatever their links.
+    """
+    times = _times(context, direct)
+    for way in UP, DOWN:
+        seconds = {name: each[way] * size_bytes for name, each in times.items()}
+        least_s = _SLOWER * _usual_s(context, seconds)
+        if found := {name: size_bytes / s for name, s in seconds.items() if s > least_s}:
+            return found
+    return {}
+
+
+def by_tree(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:
+    """The delay from each, up and down. In a gather, only a member's own share goes up."""
+    view, times = context.view, _times(context, direct)
+    up_bytes = size_bytes / len(view.slots) if view.reduction == "gather" else size_bytes
+    seconds = {name: up * up_bytes + down * size_bytes for name, (up, down) in times.items()}
+    usual_s = _usual_s(context, seconds)
+    least_s = max(_SLOWER * usual_s, 0.0 if size_bytes >= context.heavy_bytes else CRAWLING_S)
+    return {
+        name: own_s - usual_s
+        for name, own_s in seconds.items()
+        if own_s > max(least_s, _FAR_SLOWER * _siblings_s(context, name, seconds))
+    }
+
+
+def _times(context: Context, direct: Iterable[str]) -> Times:
+    view, resting = context.view, context.view.resting
+    below = (name for name in (*direct, *context.children()) if name in view.ranked)
+    peers = (context.peer(name) for name in below if name != context.me.name)
+    times = context.link_times.report(peer.gossip.link_times for peer in peers)
+    return {
+        name: each for name, each in times.items() if is_warm(view, name) and name not in resting
+    }
+
+
+def _usual_s(context: Context, seconds: dict[str, float]) -> float:
+    slowest = sorted(seconds.values(), reverse=True)
+    middle = min(len(context.view.ranked) // 2, MAX_REPORTED - 1)
+    rtt_s = max((peer.least_rtt_s for peer in context.peers.table.values()), default=0.0)
+    return max([NOTABLE_S, _ROUND_TRIPS * rtt_s, *slowest[middle : middle + 1]])
+
+
+def _siblings_s(context: Context, name: str, seconds: dict[str, float]) -> float:
+    """What its parent's other edges take. The slow end of an edge may be the parent's."""
+    topology, me = context.topology, context.me.name
+    parent = topology.parent(name) or me
+    siblings = {*topology.children(parent), *(topology.heads if parent == me else ())}
+    siblings = siblings - {name, parent, *context.view.resting} or {parent}
+    return statistics.median_high(seconds.get(each, 0.0) for each in siblings)

@@ -1,0 +1,67 @@
+"""The rates of the members' links, by which the leader deals the stripes."""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Mapping
+
+from swarmfill.group.link_times import NOTABLE_S
+
+_FADING = 0.9
+"""What is left of a rate after a step that shows a lower one."""
+
+_STEADY = 1.25
+"""A rate that is within this of the one in use changes nothing, since new edges are cold."""
+
+_DEAL_EVERY = 32
+"""Sums. New shares mean new edges, and a single cold one costs its step half a second."""
+
+
+class LinkRates:
+    def __init__(self, inherited: Mapping[str, float]) -> None:
+        self.in_use = dict(inherited)
+        self._seen = dict(inherited)
+        self._sums = 0
+        """Since it last knew the rates of too few."""
+
+    @property
+    def are_needed(self) -> bool:
+        """The present sum should wait until every member has reported its rate."""
+        return not self.in_use or _deals(self._sums + 1)
+
+    def skip(self) -> None:
+        """A sum has ended without the reports."""
+        self._sums += 1
+
+    def too_low(self, needed_rate: float, size_bytes: int) -> list[str]:
+        """The links, far slower than most, that updates at this rate would more than half fill."""
+        least = min(2 * needed_rate, size_bytes / NOTABLE_S)
+        if not (low := [name for name, rate in self.in_use.items() if rate < least]):
+            return []
+        usual = statistics.median(self.in_use.values())
+        return sorted((n for n in low if 2 * self.in_use[n] < usual), key=self.in_use.__getitem__)
+
+    def lower(self, rates: Mapping[str, float]) -> None:
+        """An owner that has slowed would otherwise keep its share until its old rate has faded."""
+        for name, rate in rates.items():
+            if 2 * rate < self.in_use.get(name, 0):
+                self.in_use[name] = self._seen[name] = rate
+
+    def learn(self, rates: Mapping[str, float]) -> None:
+        """Takes every member's rate in a sum, or 0 for one that has reported none."""
+        seen = {name: max(rate, _FADING * self._seen.get(name, 0)) for name, rate in rates.items()}
+        self._seen = {name: rate for name, rate in seen.items() if rate >= 1}
+        if 4 * len(self._seen.keys() - self.in_use.keys()) > len(self._seen):
+            self._sums = 0
+        self._sums += 1
+        if _deals(self._sums):
+            used = ((name, rate, self.in_use.get(name, 0)) for name, rate in self._seen.items())
+            self.in_use = {
+                name: old if rate / _STEADY < old < rate * _STEADY else rate
+                for name, rate, old in used
+            }
+
+
+def _deals(sums: int) -> bool:
+    """Whether shares are dealt again after so many. The first rates are of cold streams."""
+    return sums.bit_count() == 1 or sums % _DEAL_EVERY == 0

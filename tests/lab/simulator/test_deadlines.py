@@ -1,0 +1,161 @@
+"""Under streaming, a bad link or machine costs only its own work. The ledger checks every sum."""
+
+import contextlib
+import random
+
+import pytest
+
+from benchmarks.group import fault_table
+from benchmarks.group.streamed.run import streaming
+from swarmfill.group.allreduce import holdouts
+from swarmfill.group.allreduce.attempts import Attempts
+from swarmfill.group.leader.blame import Blame
+from swarmfill.group.leader.latecomers import Latecomers
+from swarmfill.group.leader.remedies import Remedies
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import assert_needs_its_rule, view
+
+
+@contextlib.contextmanager
+def run(regions="abcd" * 2, sync_bytes=2_000_000, overlap=16, seed=0):
+    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate(regions)]
+    with streaming(hosts, sync_bytes, overlap, seed) as world:
+        world.timeline.run(5)
+        yield world
+
+
+def last_syncs(world, count=10):
+    return [names for _, names in world.ledger.contributors[-count:]]
+
+
+def costs_only_its_own_work(world, fault, seconds=14):
+    """Returns those that it hit."""
+    hit = {*fault_table.FAULTS[fault](world)}
+    world.timeline.run(seconds)
+    sound = world.workers.keys() - hit
+    assert not any(world.workers[name].all_waits() for name in sound)
+    assert all(sound <= names for names in last_syncs(world))
+    assert view(world).slow_links.keys() <= hit
+    return hit
+
+
+@pytest.mark.parametrize("fault", ["black-hole", "stop-and-go", "thin-uplink"])
+def test_whoever_keeps_missing_is_named_and_the_rest_never_wait(fault):
+    def story():
+        with run() as world:
+            assert costs_only_its_own_work(world, fault) == view(world).slow_links.keys()
+
+    assert_needs_its_rule(story, Latecomers, "_is_habitual", lambda *_: False)
+
+
+@pytest.mark.parametrize("regions", ["aaaaaa", "ababab", "abcabcabc", "abcdefghij"])
+@pytest.mark.parametrize("fault", ["stop-and-go", "thin-uplink", "crawl", "black-hole"])
+def test_it_does_not_matter_how_many_regions_there_are(regions, fault):
+    if (regions, fault) != ("aaaaaa", "black-hole"):
+        with run(regions, overlap=33) as world:
+            costs_only_its_own_work(world, fault, 20)
+
+
+def test_the_members_below_a_head_whose_link_crawls_miss_nothing():
+    def story():
+        for seed in range(3):
+            with run("abc" * 5, 8_000_000, 3, seed) as world:
+                world.victim = "head"
+                sound = world.workers.keys() - fault_table.FAULTS["crawl"](world)
+                world.timeline.run(7)
+                assert all(sound <= names for names in last_syncs(world, 20))
+
+    reports = Attempts.reports
+    assert_needs_its_rule(story, Attempts, "reports", lambda *given: reports(*given[:2], ()))
+
+
+def test_regions_that_are_cut_apart_all_count_and_send_no_more_than_before():
+    def story():
+        with run("abcd" * 4, 8_000_000) as world:
+            costs_only_its_own_work(world, "cut", 5)
+            syncs, world.network.far_bytes = len(world.ledger.contributors), 0
+            world.timeline.run(4)
+            assert world.network.far_bytes < 7 * 8e6 * (len(world.ledger.contributors) - syncs)
+            assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
+
+    assert_needs_its_rule(story, holdouts, "apart", lambda *_: set())
+
+
+@pytest.mark.parametrize(
+    ("fault", "owner", "name", "mutant"),
+    [
+        ("black-hole", Blame, "end_sum", lambda *_: None),
+        ("thin-uplink", Latecomers, "_keeps_up", lambda *_: False),
+    ],
+)
+def test_all_count_again_once_the_fault_is_mended(fault, owner, name, mutant):
+    def story():
+        with run("abc" * 3, 8_000_000) as world:
+            costs_only_its_own_work(world, fault, 8)
+            world.network.up_gbps.clear()
+            world.heal()
+            world.timeline.run(16)
+            assert last_syncs(world, 3) == [{*world.workers}] * 3
+            assert not (view(world).slow_links or view(world).apart)
+
+    assert_needs_its_rule(story, owner, name, mutant)
+
+
+def test_a_new_leader_does_not_have_to_find_a_black_hole_again():
+    with run("abcd" * 4, 8_000_000) as world:
+        hit = costs_only_its_own_work(world, "black-hole", 5)
+        hit |= {*fault_table.death(world, fault_table.leader(world))}
+        plans, planned = [], Remedies.planned
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Remedies, "planned", lambda *a: (plans.append(a[1]), planned(*a)))
+            world.timeline.run(5)
+        assert plans and all(plan.remote == ("b",) for plan in plans)
+        assert last_syncs(world, 1) == [world.workers.keys() - hit]
+
+
+def storm(seed):
+    """Faults of every kind come and go. Every sum is right, and in the end everybody counts."""
+    chance = random.Random(seed)
+    count = chance.choice((1, 2, 3, 4, 10))
+    regions = [chr(97 + n % count) for n in range(chance.choice((4, 5, 7, 10)))]
+    with run(
+        regions, chance.choice((300_000, 8_000_000)), chance.choice((3, 8, 33)), seed
+    ) as world:
+        network, names = world.network, sorted(world.workers)
+        for _ in range(chance.randrange(2, 7)):
+            name, other = chance.sample(names, 2)
+            near, far = (
+                fault_table.region(world, world.workers[n].host.region) for n in (name, other)
+            )
+            match chance.randrange(7):
+                case 0:
+                    network.up_gbps[name] = fault_table.needed_gbps(world) * chance.choice(
+                        (0.1, 0.6)
+                    )
+                case 1:
+                    world.pause(name, chance.uniform(0.3, 3), trainer_only=chance.random() < 0.3)
+                case 2:
+                    network.blocked |= {(a, b) for a in near for b in far}
+                case 3:
+                    network.blocked |= {chance.choice([(name, b), (b, name)]) for b in names}
+                case 4:
+                    world.cut([name], far)
+                case 5:
+                    fault_table.throttle(world, {name: 1.3 * fault_table.needed_gbps(world)})
+                case 6:
+                    world.heal()
+            world.timeline.run(chance.uniform(0, 6))
+        network.up_gbps.clear()
+        fault_table.throttle(world, dict.fromkeys(names, 10))
+        world.heal()
+
+        def is_whole():
+            now_s, counted = world.ledger.contributors[-1]
+            return counted == {*names} and now_s > world.timeline.now - 1 and not view(world).apart
+
+        world.run_until(is_whole, "somebody is left out for good")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_storm_of_bad_links_leaves_nobody_out_for_good(seed):
+    storm(seed)
