@@ -2,6 +2,8 @@
 
     python benchmarks/adapter/torch_links.py --gbps 25 16 10 6.3 4 2.5 1.6 1
     python benchmarks/adapter/torch_links.py --gbps 10 --faults cut kill leader slow
+    python benchmarks/adapter/torch_links.py --workers 24 --regions 4 --scale 0.0625 \\
+        --seconds 5 --faults many-slow kill --fault-s 20 --spell-s 10
 
 Each worker is a process on the lab's network, with the real adapter on its default settings. The
 model is tiny and a step is a sleep, but every offer is padded to a 7B model's. So the sums have
@@ -14,13 +16,21 @@ A wait counts in the spell in which it ends.
 """
 
 import argparse
+import contextlib
+import itertools
 import json
+import logging
+import math
 import os
+import signal
 import statistics
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
+
+import psutil
 
 import swarmfill
 from swarmfill.lab import scenario
@@ -30,6 +40,20 @@ from swarmfill.outer.passes import blocks_in
 
 STEP_S, INNER_STEPS, PARAMETERS = 0.4, 100, 6_740_000_000
 SHOWN_LAGS = 12
+FAULTS = {
+    "cut": "one link within a region is cut",
+    "slow": "one card falls to --slow-gbps",
+    "many-slow": "every sixth card falls to 1 Gbit/s",
+    "unequal": "the cards take rates from 1 to 25 Gbit/s",
+    "kill": "a worker dies silently",
+    "leader": "the founder dies silently",
+    "stop-and-go": "one machine is frozen for 0.9 s of every second",
+    "unreachable": "one worker cannot reach the last region",
+    "route": "the second and third region cannot talk",
+    "region": "the last region is lost",
+    "loss": "far links lose 2% of their packets",
+}
+UNEQUAL_GBPS = 25, 16, 10, 6.3, 4, 2.5, 1.6, 1, 10
 
 
 def train(options, config, path):
@@ -56,6 +80,10 @@ def train(options, config, path):
         time.sleep(options.offer_ms / 1e3)
         return offer(*arguments)
 
+    if options.logs:
+        log_path = options.logs / f"{Path(path).name}.log"
+        logging.basicConfig(filename=log_path, format="%(created).2f %(message)s", filemode="w")
+        logging.getLogger("swarmfill").setLevel(logging.DEBUG)
     torch.set_num_threads(1)
     model = torch.nn.Linear(128, 128)
     optimizer = torch.optim.SGD(model.parameters(), lr=1e-5)
@@ -79,7 +107,8 @@ class Group:
     def __init__(self, options, network, hosts, folder):
         self.options, self.network, self.folder = options, network, folder
         keys = throwaway_run(folder / "run", [host["name"] for host in hosts])
-        self.processes, self.slowed = {}, set()
+        self.processes, self.hit = {}, set()
+        self.regions = [*_by_region(hosts)]
         for name, region in ((host["name"], host["region"]) for host in hosts):
             config = {
                 "credentials": str(keys[name]),
@@ -91,7 +120,7 @@ class Group:
             command = [sys.executable, __file__, *sys.argv[1:], "--job", job]
             environment = os.environ | {"OMP_NUM_THREADS": "1"}
             self.processes[name] = network.popen(name, command, env=environment)
-        while not self.records("w0", "waited_s", 0):
+        while not all(self.records(name, "counted", 0) for name in self.processes):
             if any(each.poll() is not None for each in self.processes.values()):
                 sys.exit("A worker has ended.")
             time.sleep(0.1)
@@ -102,20 +131,66 @@ class Group:
         return [each for each in map(json.loads, lines) if key in each and each["at"] > since]
 
     def cause(self, fault):
-        if fault == "cut":
-            self.network.set_link("w2", f"w{2 + self.options.regions}", gbps=0)
-        elif fault == "slow":
-            self.network.set_nic("w3", self.options.slow_gbps * self.options.scale)
-            self.slowed.add("w3")
-        else:
-            victim = "w0" if fault == "leader" else list(self.processes)[-1]
-            self.network.isolate(victim)
-            self.processes.pop(victim).kill()
+        options, network, names = self.options, self.network, [*self.processes]
+        print(f"{FAULTS[fault].capitalize()}, at {time.time():.2f}.", flush=True)
+        match fault:
+            case "cut":
+                network.set_link("w2", f"w{2 + options.regions}", gbps=0)
+            case "slow":
+                self.throttle({"w3": options.slow_gbps})
+            case "many-slow":
+                self.throttle(dict.fromkeys(names[5::5][: len(names) // 6], 1))
+            case "unequal":
+                self.throttle(dict(zip(names, itertools.cycle(UNEQUAL_GBPS))))
+            case "kill" | "leader":
+                self.kill("w0" if fault == "leader" else names[-1])
+            case "stop-and-go":
+                self.hit.add(names[-2])
+                threading.Thread(target=self.stop_and_go, args=[names[-2]], daemon=True).start()
+            case "unreachable":
+                self.hit.add(name := self.regions[2 % options.regions][-1])
+                self.set_links([name], {*self.regions[-1]} - {name}, gbps=0)
+            case "route":
+                self.set_links(*self.regions[1:3], gbps=0)
+            case "region":
+                for name in self.processes.keys() & self.regions[-1]:
+                    self.kill(name)
+            case "loss":
+                for pair in itertools.combinations(self.regions, 2):
+                    self.set_links(*pair, loss=0.02)
+
+    def throttle(self, rates):
+        for name, gbps in rates.items():
+            self.network.set_nic(name, gbps * self.options.scale)
+        self.hit |= {name for name, gbps in rates.items() if gbps < 2}
+
+    def set_links(self, these, those, **shape):
+        for pair in itertools.product(these, those):
+            self.network.set_link(*pair, **shape)
+
+    def kill(self, name):
+        self.network.isolate(name)
+        self.processes.pop(name).kill()
+
+    def stop_and_go(self, name):
+        trainer = psutil.Process(self.processes[name].pid)
+        machine = [trainer, *trainer.children(recursive=True)]
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for number, seconds in itertools.cycle([(signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)]):
+                for process in machine:
+                    process.send_signal(number)
+                time.sleep(seconds)
 
     def watch(self, title, seconds):
+        spell_s = self.options.spell_s or seconds
+        for at in range(math.ceil(seconds / spell_s)):
+            self.watch_spell(title, min(spell_s, seconds - at * spell_s))
+
+    def watch_spell(self, title, seconds):
         began = time.monotonic()
+        self.network.load(reset=True)
         time.sleep(seconds)
-        healthy = [name for name in self.processes if name not in self.slowed]
+        healthy, hit = self.processes.keys() - self.hit, self.processes.keys() & self.hit
         lost_s = [
             sum(each["waited_s"] for each in self.records(name, "waited_s", began))
             for name in healthy
@@ -124,15 +199,27 @@ class Group:
             print(f"{title}: no sync in {seconds:g} s", flush=True)
             return
         counted = [set(names) for step in steps for names in step["counted"]]
-        share = statistics.fmean(len(names & {*healthy}) / len(healthy) for names in counted)
+        shares = (
+            f"{statistics.fmean(len(names & some) for names in counted) / len(some):.1%} of {whose}"
+            for some, whose in ((healthy, "the healthy members' offers"), (hit, "the others'"))
+            if some
+        )
         median_s, lags = statistics.median(lost_s), [step["lag"] for step in steps]
         print(
             f"{title}: lost {median_s:.2f} of {seconds:g} s ({median_s / seconds:.1%}), at worst "
             f"{max(lost_s):.2f} s; {len(counted)} syncs in {len(steps)} steps of the group, with "
-            f"{share:.1%} of the healthy members' offers; lag at most {max(lags)}, in turn:",
+            f"{' and '.join(shares)}; cores full for "
+            f"{self.network.load().saturated_fraction:.0%}; lag at most {max(lags)}, in turn:",
             *lags[:: len(lags) // SHOWN_LAGS + 1],
             flush=True,
         )
+
+
+def _by_region(hosts):
+    regions = {}
+    for host in hosts:
+        regions.setdefault(host["region"], []).append(host["name"])
+    return regions.values()
 
 
 def network_of(options):
@@ -171,10 +258,12 @@ def main():
     parser.add_argument("--scale", type=float, default=1, help="of the syncs and of all links")
     parser.add_argument("--warm-s", type=float, default=12)
     parser.add_argument("--seconds", type=float, default=60, help="of steady training")
-    parser.add_argument("--faults", nargs="+", choices=["cut", "kill", "leader", "slow"])
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, help="each stays")
     parser.add_argument("--fault-s", type=float, default=10, help="from one fault to the next")
     parser.add_argument("--after-s", type=float, default=40, help="the overlap defers a loss")
     parser.add_argument("--slow-gbps", type=float, default=0.5)
+    parser.add_argument("--spell-s", type=float, help="report so often")
+    parser.add_argument("--logs", type=Path, help="a folder for the workers' logs, with each plan")
     parser.add_argument("--job", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.job:

@@ -33,8 +33,11 @@ Serial = Annotated[int, msgspec.Meta(ge=1, lt=1 << 32)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
-Lacks = dict[Count, tuple[Hop, bytes, Seconds]]
-"""By rank, each member's `Lack`, with two little-endian bytes for each sender's rank."""
+MAX_MEMBERS = 4096
+Ranks = Annotated[bytes, msgspec.Meta(max_length=2 * MAX_MEMBERS)]
+"""Two little-endian bytes for each."""
+Lacks = dict[Count, tuple[Hop, Ranks, Ranks, Seconds]]
+"""By rank, each member's `Lack`."""
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -91,6 +94,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The regions that are the root of no stripe, since some route to or from them is broken."""
     renewed: bytes = b""
     """The ranks that have held a sum up. The streams to and from them are not used again."""
+    unawaited: bytes = b""
+    """The ranks that the step goes without. Their parents do not wait for their parts."""
 
     def rates_by_name(self, slots: tuple[str, ...]) -> dict[str, float]:
         return {name: 2 ** (log / 6) for name, log in zip(slots, self.rates, strict=False) if log}
@@ -105,7 +110,7 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
         if self.continues is None:
             return self
         return msgspec.structs.replace(
-            self, round=0, attempt=self.continues, unfit=b"", rates=b"", renewed=b""
+            self, round=0, attempt=self.continues, unfit=b"", rates=b"", renewed=b"", unawaited=b""
         )
 
 
@@ -116,7 +121,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     holders: bytes
     moved_bytes: Count
-    lacks: Lacks
+    lacks: Annotated[Lacks, msgspec.Meta(max_length=MAX_MEMBERS)]
     rates: dict[Count, Count] = {}
     """By rank, the most bytes a second that each holder has moved one way."""
     digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()

@@ -16,8 +16,8 @@ from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.allreduce import peaks
-from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.group.log import records
+from swarmfill.group.messages import MAX_MEMBERS
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 
 T = TypeVar("T")

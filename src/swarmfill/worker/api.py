@@ -21,7 +21,7 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.data.sources import whole
 from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch
 from swarmfill.group import events
-from swarmfill.group.leader.proposer import MAX_MEMBERS
+from swarmfill.group.messages import MAX_MEMBERS
 from swarmfill.start import calls
 from swarmfill.start.actions import Start
 from swarmfill.start.notes import Note

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce import holdouts
-from swarmfill.group.allreduce.attempts import Attempts
+from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.leader.blame import Blame
 from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.leader.remedies import Remedies
@@ -65,8 +65,8 @@ def test_the_members_below_a_head_whose_link_crawls_miss_nothing():
                 world.timeline.run(7)
                 assert all(sound <= names for names in last_syncs(world, 20))
 
-    reports = Attempts.reports
-    assert_needs_its_rule(story, Attempts, "reports", lambda *given: reports(*given[:2], ()))
+    reports = Tallies.reports
+    assert_needs_its_rule(story, Tallies, "reports", lambda *given: reports(*given[:3], ()))
 
 
 def test_regions_that_are_cut_apart_all_count_and_send_no_more_than_before():

@@ -12,10 +12,7 @@ keeps the links busy while the step is decided and applied. See journal/two-sums
 from __future__ import annotations
 
 import math
-import statistics
-import struct
-from collections.abc import Collection, Iterable
-from itertools import islice
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,23 +20,16 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
-from swarmfill.group.allreduce.holdouts import Hop, Lack, Reports
 from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import Contribute
 from swarmfill.group.exchange import Exchange
-from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
-from swarmfill.group.messages import MAX_DIGESTS, Lacks, StripePlan, Tally
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.messages import StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
 """After a proposal, how long stripes may stand still, and how long they may take in all."""
 
 _BRISK_S = 0.3
-
-_REROUTING_S = 2.0
-"""How long a member below a late one may need to get the last update from the leader."""
-
-_QUIET_S = 2.25 * HEARTBEAT_S
-"""What a member said before so long a silence no longer counts."""
 
 
 class Headway(NamedTuple):
@@ -71,9 +61,9 @@ class Attempts:
         self.headway = Headway()
         self.holders = 0
         """The ranks that hold the total of this plan."""
-        self._receivers = self._below = 0
+        self.receivers = self._below = 0
         self._awaits_gradient = self._has_entered = False
-        self._slack_s: float | None = None
+        self.slack_s: float | None = None
         self._followed_at = self._started_at = self._moved_at = 0.0
         self._offered_at = math.inf
 
@@ -92,10 +82,16 @@ class Attempts:
         is_old = self._context.clock.now - self._started_at > _BRISK_S
         return self.exchange is not None and is_old and not self.settled
 
+    @property
+    def awaits_trainer(self) -> bool:
+        """The plan counts on a gradient that this worker's trainer has yet to commit."""
+        is_early = bool(self.exchange and self.exchange.contribution) and not self._has_entered
+        return self._awaits_gradient or is_early
+
     def leaves_out(self, name: str) -> bool:
         """The leader has stopped waiting for this member, so nobody else should."""
-        is_revised = self.plan is not None and self.plan.attempt[2] > 0
-        return is_revised and not self._receivers & self._context.topology.mask(name)
+        unawaited = int.from_bytes(self.plan.unawaited, "little") if self.plan else 0
+        return bool(unawaited & self._context.topology.mask(name))
 
     def offered(self) -> None:
         """The round's update has been proposed, and this worker does not hold it."""
@@ -115,7 +111,7 @@ class Attempts:
         view = self._context.view
         contributors = bits.unpack(plan.contributors, len(view.slots))
         receivers = bits.unpack(plan.receivers, len(view.slots))
-        for ranks in plan.unfit, plan.renewed:
+        for ranks in plan.unfit, plan.renewed, plan.unawaited:
             bits.unpack(ranks, len(view.slots))
         layout = stripes.layout(view, plan)
         nested = contributors and not contributors & ~receivers and plan.leader in layout.homes
@@ -129,7 +125,7 @@ class Attempts:
         self._drop_outdated()
         self._has_entered = contribution is not None
         if contribution and contribution.period_s:
-            self._slack_s = contribution.slack_s
+            self.slack_s = contribution.slack_s
         for peer in self._context.peers.table.values():
             plan = peer.state.plan
             if plan and self._is_newer(plan) and self._context.is_member(peer):
@@ -143,7 +139,7 @@ class Attempts:
         self._start_next_early()
         if self.plan:
             for tally in self.tallies(self._context.peers.table.values()):
-                self.holders |= int.from_bytes(tally.holders, "little") & self._receivers
+                self.holders |= int.from_bytes(tally.holders, "little") & self.receivers
 
     def follow(self, plan: StripePlan, contribution: Contribute | None) -> None:
         context, view, me = self._context, self._context.view, self._context.me.name
@@ -154,9 +150,9 @@ class Attempts:
         contribution = contribution or self._early_gradient()
         if plan.cells and any(plan.shares):
             context.last_plan = plan, view.slots
-        self._receivers = int.from_bytes(plan.receivers, "little")
+        self.receivers = int.from_bytes(plan.receivers, "little")
         mask = context.topology.mask(me) if context.ranked else 0
-        self._below = self._receivers & context.topology.subtree_mask(me) if mask else 0
+        self._below = self.receivers & context.topology.subtree_mask(me) if mask else 0
         contributes = bool(mask & int.from_bytes(plan.contributors, "little"))
         self._awaits_gradient = contributes and contribution is None
         if not contributes:
@@ -164,7 +160,7 @@ class Attempts:
         elif contribution is None or len(contribution.payload) != plan.length:
             return
         # One that came back under its name, with no rank, must not stand in for its past self.
-        if mask & self._receivers or (me in plan.guests and not mask):
+        if mask & self.receivers or (me in plan.guests and not mask):
             self.exchange = self._exchange_for(plan, contribution)
 
     def _exchange_for(self, plan: StripePlan, contribution: Contribute | None) -> Exchange:
@@ -212,117 +208,6 @@ class Attempts:
             if headway.summed:
                 context.summed = headway.summed
                 self.holders |= context.topology.mask(context.me.name) if context.ranked else 0
-
-    def tally(self) -> Tally | None:
-        """Only children are added in, so that no count comes round again."""
-        context, me = self._context, self._context.me.name
-        if self.plan is None:
-            return None
-        below = self.tallies(map(context.peer, context.children()))
-        moved_bytes = self.headway.moved_bytes + sum(each.moved_bytes for each in below)
-        lacks, quiet = self._lacks_of(context.children())
-        if context.ranked and (own := self._lack()):
-            ranks = [context.topology.rank[n] for n in own.senders if n in context.topology.rank]
-            lacks[context.topology.rank[me]] = (
-                own.hop,
-                struct.pack(f"<{len(ranks)}H", *ranks),
-                own.at_s,
-            )
-        rates = {rank: rate for each in below for rank, rate in each.rates.items()}
-        if self.headway.summed and self.headway.rate and context.ranked:
-            rates[context.topology.rank[me]] = self.headway.rate
-        checksums = {rank: entry for each in below for rank, entry in each.checksums.items()}
-        if self.headway.checksum is not None and context.ranked:
-            checksums[context.topology.rank[me]] = self.headway.checksum
-        digests = [summed.digest] if (summed := self.headway.summed) else []
-        digests += (digest for each in below for digest in each.digests)
-        return Tally(
-            self._round,
-            self.plan.attempt,
-            bits.pack(self.holders),
-            moved_bytes % (1 << 62),
-            lacks,
-            rates,
-            tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
-            bits.pack(quiet),
-            checksums,
-            self.headway.has_lost_streams or any(each.has_lost_streams for each in below),
-            self._usual_slack_s(below),
-        )
-
-    @property
-    def slack_s(self) -> float | None:
-        """For the leader, as `Tally` has it. Descriptions would be held up by a holdout."""
-        return self._usual_slack_s(self.tallies(self._context.peers.table.values()))
-
-    def _usual_slack_s(self, tallies: list[Tally]) -> float | None:
-        said = [s for s in (self._slack_s, *(each.slack_s for each in tallies)) if s is not None]
-        return statistics.median_high(said) if said else None
-
-    def reports(self, direct: Collection[str], late: Iterable[str]) -> Reports:
-        """For the leader. Plans and reports may be held up by the `late`, as by the quiet."""
-        context, view, me = self._context, self._context.view, self._context.me.name
-        below = (name for name in (*direct, *context.children()) if name in view.ranked)
-        reports, quiet = self._lacks_of(name for name in below if name != me)
-        awaited = self._receivers & context.active
-        lacks = {me: own} if (own := self._lack()) else {}
-        for rank in bits.ranks(awaited):
-            if report := reports.get(rank):
-                ranks = struct.unpack_from(f"<{len(report[1]) // 2}H", report[1])
-                senders = (view.slots[n] for n in ranks if awaited >> n & 1)
-                lacks[view.slots[rank]] = Lack(report[0], tuple(senders), report[2])
-        quiet_names = {view.slots[rank] for rank in bits.ranks(quiet & awaited)} - lacks.keys()
-        unreported = {view.slots[n] for n in bits.ranks(awaited & ~self.holders)} - lacks.keys()
-        below_late = (context.topology.subtree(name) for name in {*quiet_names, *late})
-        rerouted = direct if self.age_s > _REROUTING_S else ()
-        unseen = {n for n in unreported if not (n in rerouted and context.confirms(n))}
-        hidden = unseen & {n for each in below_late for n in islice(each, 1, None)} - quiet_names
-        return Reports(lacks, (unreported | quiet_names) - hidden - {me}, hidden, self.age_s)
-
-    def _lack(self) -> Lack | None:
-        """None once it holds the total, or if it takes no part."""
-        is_early = bool(self.exchange and self.exchange.contribution) and not self._has_entered
-        if self._awaits_gradient or is_early:
-            return Lack(Hop.FROM_TRAINER)
-        if not (self.exchange and self.plan) or self.headway.summed:
-            return None
-        layout = stripes.layout(self._context.view, self.plan)
-        lack = layout.lack(self._context.me.name, self.headway.awaited)
-        return lack._replace(at_s=self.age_s)
-
-    def _lacks_of(self, names: Iterable[str]) -> tuple[Lacks, int]:
-        """What is lacking at and below these members, and the ranks there that have gone quiet."""
-        context, lacks, quiet = self._context, Lacks(), 0
-        for name in names:
-            peer = context.peer(name)
-            heard_at = max(peer.heard_at, peer.watched_since or context.clock.now)
-            if context.clock.now - heard_at > _QUIET_S + context.clock.allowance_s:
-                quiet |= context.topology.mask(name)
-                continue
-            for tally in self.tallies([peer]):
-                lacks |= tally.lacks
-                quiet |= int.from_bytes(tally.quiet, "little") & self._receivers
-        return lacks, quiet
-
-    def checksums(self) -> list[int]:
-        """For the leader: its own entry and every contributor's, or none while one is missing."""
-        context, own = self._context, self.headway.checksum
-        tallies = self.tallies(context.peers.table.values())
-        known = {rank: entry for each in tallies for rank, entry in each.checksums.items()}
-        ranks = int.from_bytes(self.plan.contributors, "little") if self.plan else 0
-        others = [rank for rank in bits.ranks(ranks) if context.view.slots[rank] != context.me.name]
-        if own is None or not known.keys() >= {*others}:
-            return []
-        return [own, *(known[rank] for rank in others)]
-
-    def is_seconded(self) -> bool:
-        """Whether another member holds the same total as this one."""
-        summed, others = self.headway.summed, self.tallies(self._context.peers.table.values())
-        return bool(summed and any(summed.digest in each.digests for each in others))
-
-    def all_tallies(self) -> list[Tally]:
-        """For the leader, with its own."""
-        return [*self.tallies(self._context.peers.table.values()), *filter(None, [self.tally()])]
 
     def tallies(self, peers: Iterable[Peer]) -> list[Tally]:
         present = self.plan and (self._round, self.plan.attempt)

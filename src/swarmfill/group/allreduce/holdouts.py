@@ -32,6 +32,8 @@ class Lack(NamedTuple):
 
     hop: Hop
     senders: tuple[str, ...] = ()
+    still: tuple[str, ...] = ()
+    """Those of them from which nothing at all is arriving."""
     at_s: float = 0.0
     """How long it had followed the plan when it said so. Reports take a while to climb."""
 

@@ -16,6 +16,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum, peak_of
+from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute, Reduction
 from swarmfill.group.failure_detector import Peer
@@ -93,6 +94,7 @@ class Round:
         self.collection = Collection(context.view.reduction)
         self.pace_s = 0.0
         self.attempts = Attempts(context)
+        self.tallies = Tallies(context, self.attempts)
         self.entered = False
         """This worker's gradient is in the round."""
         self.contribution: Contribute | None = None
@@ -187,7 +189,7 @@ class Round:
         if peak >= _ROUNDING * weight * (collection.peak or math.inf) + _TRIFLE:
             return False
         if striped:
-            return not checksums.total(self.attempts.checksums())
+            return not checksums.total(self.tallies.checksums())
         return digest(payload) == collection.total().digest_of(kind)
 
     def better_lift(self, kind: Kind | None) -> int | None:

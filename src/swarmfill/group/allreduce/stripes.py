@@ -26,6 +26,7 @@ from swarmfill.group.messages import CellPlan, StripePlan
 
 FEW = 4
 """So many members of a region may leave their sums to others, even in another region."""
+STILL_S = 0.5
 _STRIPES_PER_OWNER = 16
 """The stripes for each owner in a cell. More even out the shares, but each costs the loop a
 turn.
@@ -49,6 +50,8 @@ class Awaited(NamedTuple):
 
     terms: tuple[str, ...] = ()
     totals: tuple[str, ...] = ()
+    still: tuple[str, ...] = ()
+    """Those of them from which no byte has come for `STILL_S`."""
 
 
 class StripeLayout(NamedTuple):
@@ -81,7 +84,8 @@ class StripeLayout(NamedTuple):
         hops = {name: Hop.FROM_OWNER - distance(name) for name in awaited.totals}
         hops |= {name: Hop.TO_OWNER + distance(name) for name in awaited.terms}
         first = Hop(min(hops.values(), default=Hop.FROM_OWNER))
-        return Lack(first, tuple(name for name, hop in hops.items() if hop == first))
+        senders = tuple(name for name, hop in hops.items() if hop == first)
+        return Lack(first, senders, tuple(name for name in senders if name in awaited.still))
 
 
 _Trees = tuple[tuple[str, tuple[str, ...]], ...]

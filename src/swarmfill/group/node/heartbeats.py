@@ -176,7 +176,7 @@ class Heartbeats:
             costs=costs,
             turn=shared.vacancies.turn(peer) if replica.office else 0,
             wanted_size=self._wanted_size(),
-            tally=replica.round.attempts.tally(),
+            tally=replica.round.tallies.own(upward),
             taking=context.peers.is_sending(peer),
             kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),

@@ -1,0 +1,148 @@
+"""How a sum in stripes goes at and below one member, and what the leader reads from that."""
+
+from __future__ import annotations
+
+import statistics
+import struct
+from collections.abc import Collection, Iterable
+from itertools import islice
+
+from swarmfill.group import bits
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.attempts import Attempts
+from swarmfill.group.allreduce.holdouts import Hop, Lack, Reports
+from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import HEARTBEAT_S
+from swarmfill.group.messages import MAX_DIGESTS, Lacks, Tally
+
+_REROUTING_S = 2.0
+"""How long a member below a late one may need to get the last update from the leader."""
+
+_QUIET_S = 2.25 * HEARTBEAT_S
+"""What a member said before so long a silence no longer counts."""
+
+
+class Tallies:
+    def __init__(self, context: Context, attempts: Attempts) -> None:
+        self._context, self._attempts, self._round = context, attempts, context.view.round
+
+    def own(self, is_upward: bool = False) -> Tally | None:
+        """Only children are added in, so that no count comes round again."""
+        context, attempts = self._context, self._attempts
+        if attempts.plan is None:
+            return None
+        headway, below = attempts.headway, attempts.tallies(map(context.peer, context.children()))
+        moved_bytes = headway.moved_bytes + sum(each.moved_bytes for each in below)
+        lacks, quiet = self._lacks_of(context.children() if is_upward else ())
+        rates = {rank: rate for each in below for rank, rate in each.rates.items()}
+        checksums = {rank: entry for each in below for rank, entry in each.checksums.items()}
+        if context.ranked:
+            rank = context.topology.rank[context.me.name]
+            if is_upward and (own := self._lack()):
+                lacks[rank] = own.hop, self._packed(own.senders), self._packed(own.still), own.at_s
+            if headway.summed and headway.rate:
+                rates[rank] = headway.rate
+            if headway.checksum is not None:
+                checksums[rank] = headway.checksum
+        digests = [headway.summed.digest] if headway.summed else []
+        digests += (digest for each in below for digest in each.digests)
+        return Tally(
+            self._round,
+            attempts.plan.attempt,
+            bits.pack(attempts.holders),
+            moved_bytes % (1 << 62),
+            lacks,
+            rates,
+            tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
+            bits.pack(quiet),
+            checksums,
+            headway.has_lost_streams or any(each.has_lost_streams for each in below),
+            self._usual_slack_s(below),
+        )
+
+    # For the leader.
+
+    def all(self) -> list[Tally]:
+        return [*self._heard(), *filter(None, [self.own()])]
+
+    @property
+    def slack_s(self) -> float | None:
+        """As `Tally` has it. Descriptions would be held up by a holdout."""
+        return self._usual_slack_s(self._heard())
+
+    def checksums(self) -> list[int]:
+        """Its own entry and every contributor's, or none while one is missing."""
+        context, plan, own = self._context, self._attempts.plan, self._attempts.headway.checksum
+        known = {rank: entry for each in self._heard() for rank, entry in each.checksums.items()}
+        ranks = int.from_bytes(plan.contributors, "little") if plan else 0
+        others = [rank for rank in bits.ranks(ranks) if context.view.slots[rank] != context.me.name]
+        if own is None or not known.keys() >= {*others}:
+            return []
+        return [own, *(known[rank] for rank in others)]
+
+    def is_seconded(self) -> bool:
+        """Whether another member holds the same total as this one."""
+        summed = self._attempts.headway.summed
+        return bool(summed and any(summed.digest in each.digests for each in self._heard()))
+
+    def reports(self, awaited: int, direct: Collection[str], late: Iterable[str]) -> Reports:
+        """Of the `awaited` ranks. Plans and reports may be held up by the `late`, as by the
+        quiet."""
+        context, attempts = self._context, self._attempts
+        view, me = context.view, context.me.name
+        below = (name for name in (*direct, *context.children()) if name in view.ranked)
+        reports, quiet = self._lacks_of(name for name in below if name != me)
+        lacks = {me: own} if (own := self._lack()) else {}
+        for rank in bits.ranks(awaited):
+            if report := reports.get(rank):
+                hop, senders, still, at_s = report
+                named = self._named(senders, awaited), self._named(still, awaited)
+                lacks[view.slots[rank]] = Lack(hop, *named, at_s)
+        quiet_names = {view.slots[rank] for rank in bits.ranks(quiet & awaited)} - lacks.keys()
+        unreported = {view.slots[n] for n in bits.ranks(awaited & ~attempts.holders)} - lacks.keys()
+        below_late = (context.topology.subtree(name) for name in {*quiet_names, *late})
+        rerouted = direct if attempts.age_s > _REROUTING_S else ()
+        unseen = {n for n in unreported if not (n in rerouted and context.confirms(n))}
+        hidden = unseen & {n for each in below_late for n in islice(each, 1, None)} - quiet_names
+        return Reports(lacks, (unreported | quiet_names) - hidden - {me}, hidden, attempts.age_s)
+
+    def _heard(self) -> list[Tally]:
+        return self._attempts.tallies(self._context.peers.table.values())
+
+    def _usual_slack_s(self, tallies: list[Tally]) -> float | None:
+        said = (self._attempts.slack_s, *(each.slack_s for each in tallies))
+        known = [each for each in said if each is not None]
+        return statistics.median_high(known) if known else None
+
+    def _lack(self) -> Lack | None:
+        """None once it holds the total, or if it takes no part."""
+        context, attempts = self._context, self._attempts
+        if attempts.awaits_trainer:
+            return Lack(Hop.FROM_TRAINER)
+        if not (attempts.exchange and attempts.plan) or attempts.headway.summed:
+            return None
+        layout = stripes.layout(context.view, attempts.plan)
+        return layout.lack(context.me.name, attempts.headway.awaited)._replace(at_s=attempts.age_s)
+
+    def _lacks_of(self, names: Iterable[str]) -> tuple[Lacks, int]:
+        """What is lacking at and below these members, and the ranks there that have gone quiet."""
+        context, lacks, quiet = self._context, Lacks(), 0
+        for name in names:
+            peer = context.peer(name)
+            heard_at = max(peer.heard_at, peer.watched_since or context.clock.now)
+            if context.clock.now - heard_at > _QUIET_S + context.clock.allowance_s:
+                quiet |= context.topology.mask(name)
+                continue
+            for tally in self._attempts.tallies([peer]):
+                lacks |= tally.lacks
+                quiet |= int.from_bytes(tally.quiet, "little") & self._attempts.receivers
+        return lacks, quiet
+
+    def _packed(self, names: Iterable[str]) -> bytes:
+        rank = self._context.topology.rank
+        ranks = [rank[name] for name in names if name in rank]
+        return struct.pack(f"<{len(ranks)}H", *ranks)
+
+    def _named(self, packed: bytes, among: int) -> tuple[str, ...]:
+        ranks = struct.unpack_from(f"<{len(packed) // 2}H", packed)
+        return tuple(self._context.view.slots[rank] for rank in ranks if among >> rank & 1)
