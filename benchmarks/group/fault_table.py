@@ -78,6 +78,13 @@ def black_hole(world: World) -> list[str]:
     return names
 
 
+def black_hole_into(world: World) -> list[str]:
+    """Large packets to one region vanish."""
+    names = far_regions(world)[0]
+    world.network.blocked |= {*itertools.product(world.workers.keys() - {*names}, names)}
+    return names
+
+
 def stop_and_go(world: World) -> list[str]:
     """One machine is frozen for 0.9 s of every second."""
     name = victim(world)
@@ -102,8 +109,18 @@ def slow(world: World) -> list[str]:
     return throttle(world, {name: 3.2 if at % 5 else 1.0 for at, name in enumerate(names)})
 
 
-def slow_and_death(world: World) -> list[str]:
-    names = slow(world)
+def slowest(world: World) -> list[str]:
+    """One link in six falls to 1 Gbit/s."""
+    return throttle(world, dict.fromkeys([*world.workers][5::5][: len(world.workers) // 6], 1.0))
+
+
+def unequal(world: World) -> list[str]:
+    """The links take rates from 1 to 25 Gbit/s. Those under 2 count as hit."""
+    rates = dict(zip(world.workers, itertools.cycle((25, 16, 10, 6.3, 4, 2.5, 1.6, 1, 10))))
+    return [name for name in throttle(world, rates) if rates[name] < 2]
+
+
+def then_death(world: World, names: list[str]) -> list[str]:
     dead = next(name for name in reversed(far_regions(world)[0]) if name not in names)
     world.timeline.later(20.0, world.kill, dead, True)
     return [*names, dead]
@@ -135,6 +152,13 @@ def cut_at_leader(world: World) -> list[str]:
     return []
 
 
+def two_cuts(world: World) -> list[str]:
+    """The leader's region cannot talk to the second, nor the third to the fourth."""
+    world.cut(*far_regions(world)[1:3])
+    cut_at_leader(world)
+    return far_regions(world)[0]
+
+
 def lost_region(world: World) -> list[str]:
     world.cut(names := far_regions(world)[0], world.workers.keys() - {*names})
     return names
@@ -151,10 +175,15 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "unreachable": unreachable,
     "unreachable-leader": unreachable_leader,
     "black-hole": black_hole,
+    "black-hole-into": black_hole_into,
     "stop-and-go": stop_and_go,
     "thin-uplink": thin_uplink,
     "slow": slow,
-    "slow+death": slow_and_death,
+    "slow+death": lambda world: then_death(world, slow(world)),
+    "slowest": slowest,
+    "slowest+death": lambda world: then_death(world, slowest(world)),
+    "unequal": unequal,
+    "unequal+death": lambda world: then_death(world, unequal(world)),
     "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
     "death": death,
     "leader-death": lambda world: death(world, leader(world)),
@@ -162,6 +191,7 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "hole+slow": hole_and_slow,
     "cut": cut,
     "cut-at-leader": cut_at_leader,
+    "two-cuts": two_cuts,
     "lost-region": lost_region,
     "loss": loss,
 }
@@ -198,17 +228,25 @@ def measure(world: World, fault: str, seconds: float) -> list[str]:
     pauses = [end - start for each in waits for start, end in each if end > began]
     lags = [lag for worker in sound for at, lag in worker.lags if at > began] or [0]
     syncs = [names for at, names in world.ledger.contributors if at > began]
+    living = {name for name in hit if not workers[name].sidecar.lane.dead}
     count, view = max(len(syncs), 1), world.checker.latest
     spent_ms = [1e3 * worker.sidecar.deciding_s / count for worker in workers.values()]
     named = {*view.slow_links} | (workers.keys() - view.members.keys())
     return [
         *(fault, f"{min(shares):.1%}", f"{max(pauses, default=0):.1f}"),
-        *(counted(syncs, workers.keys() - hit), counted(syncs, hit)),
+        *(counted(syncs, workers.keys() - hit), counted(syncs, living)),
         f"{statistics.median_low(lags)}; {max(lags)}",
         f"{world.network.far_bytes / world.sync_bytes / count:.1f}",
         f"{max(spent_ms):.1f}; {statistics.median(spent_ms):.1f}",
         f"{len(named & hit)} of {len(hit)}" + f", and {len(named - hit)} sound" * bool(named - hit),
     ]
+
+
+def print_plans(world: World) -> None:
+    handler, log = logging.Handler(), logging.getLogger("swarmfill.group.leader")
+    handler.emit = lambda record: print(f"{world.timeline.now:.2f} {record.getMessage()}")
+    log.handlers = [handler]
+    log.setLevel(logging.DEBUG)
 
 
 def main() -> None:
@@ -223,17 +261,20 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=MINUTE_S)
     parser.add_argument("--unmetered", action="store_true", help="no member times its own link")
     parser.add_argument("--victim", default="leaf", choices=["leaf", "head", "leader"])
+    parser.add_argument("--plans", action="store_true", help="print what the leader logs")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if unknown := {*options.faults} - FAULTS.keys():
         parser.error(f"no such fault: {', '.join(sorted(unknown))}")
-    logging.disable(logging.WARNING)
+    logging.getLogger("swarmfill").setLevel(logging.ERROR)
     hosts = [Host(f"w{n}", chr(97 + n % options.regions), gbps=10) for n in range(options.size)]
     print(f"| {' | '.join(COLUMNS)} |\n" + "| --- " * len(COLUMNS) + "|")
     for fault in options.faults or FAULTS:
         with streaming(hosts, int(options.sync_mb * 1e6), options.overlap, options.seed) as world:
             world.network.is_metered = not options.unmetered
             world.victim = options.victim
+            if options.plans:
+                print_plans(world)
             print(f"| {' | '.join(measure(world, fault, options.seconds))} |", flush=True)
 
 

@@ -1,11 +1,19 @@
-"""The simulator's links, with the faults of a wide network."""
+"""The simulator's links, with TCP's costs and the faults of a wide network.
+
+The costs were fitted to `benchmarks/adapter/torch_links.py`. An edge that has not been used for a
+minute is cold: it needs a link, a stream and slow start. A card whose queue overflows wastes some
+of its rate, and delays and drops the messages that cross it.
+"""
 
 import dataclasses
+import math
 
 from swarmfill.lab.simulator import exchanger
 from swarmfill.lab.simulator.network import Network
 
 _PACKET_BYTES, _RETRANSMISSION_S = 1400, 0.28
+_OPENING_ROUND_TRIPS, _FIRST_WINDOW_BYTES, _KEPT_S = 6, 14_000, 60.0
+_QUEUE_S, _OVERFLOWING_SHARE, _OVERFLOWING_LOSS = 0.065, 0.85, 0.03
 
 
 class WideNetwork(Network):
@@ -16,6 +24,8 @@ class WideNetwork(Network):
         self.far_loss = self.far_bytes = 0.0
         self.is_metered = True
         """Members know their links' rates at once, where real ones have to measure them."""
+        self._windows: dict[tuple[str, str], tuple[float, float]] = {}
+        """For each edge, its window in bytes and when it was last used."""
 
     def is_far(self, a: str, b: str) -> bool:
         return b in self.hosts and self.hosts[a].region != self.hosts[b].region
@@ -30,10 +40,28 @@ class WideNetwork(Network):
             return None
         now, up, down = self._timeline.now, self._sending_until, self._receiving_until
         size_bytes = size * self.scale
-        up[a] = max(up.get(a, 0.0), now) + size_bytes / self.rates(a)[0]
-        down[b] = max(down.get(b, 0.0), now) + size_bytes / self.rates(b)[1]
+        for name, busy, rate in (a, up, self.rates(a)[0]), (b, down, self.rates(b)[1]):
+            share = _OVERFLOWING_SHARE if busy.get(name, 0.0) > now + _QUEUE_S else 1.0
+            busy[name] = max(busy.get(name, 0.0), now) + size_bytes / (share * rate)
         self.far_bytes += size_bytes * self.is_far(a, b)
-        return max(up[a], down[b]) - now + self.rtt_s(a, b) / 2 + self._repairs_s(a, b, size_bytes)
+        sent_s = max(up[a] - now, down[b] - now, self._starting_s(a, b, size_bytes))
+        return sent_s + self.rtt_s(a, b) / 2 + self._repairs_s(a, b, size_bytes)
+
+    def _starting_s(self, a: str, b: str, size_bytes: float) -> float:
+        """How long the edge waits for its window to open."""
+        now, round_trips = self._timeline.now, 0
+        window_bytes, used_at = self._windows.get((a, b), (0.0, -math.inf))
+        if now - used_at > _KEPT_S:
+            window_bytes, round_trips = _FIRST_WINDOW_BYTES, _OPENING_ROUND_TRIPS
+        while size_bytes > window_bytes:
+            size_bytes, window_bytes = size_bytes - window_bytes, 2 * window_bytes
+            round_trips += 1
+        self._windows[a, b] = window_bytes, now
+        return round_trips * self.rtt_s(a, b)
+
+    def _overflows(self, a: str, b: str) -> bool:
+        busy_until = max(self._sending_until.get(a, 0.0), self._receiving_until.get(b, 0.0))
+        return busy_until > self._timeline.now + _QUEUE_S
 
     def _repairs_s(self, a: str, b: str, size_bytes: float) -> float:
         """Each repair of lost packets takes a round trip, and may be lost in turn."""
@@ -46,8 +74,11 @@ class WideNetwork(Network):
         name, link = source.host.name, source.links.get(send.address)
         if send.payload and (name, send.address) in self.blocked:
             return
-        if link and self.is_far(name, send.address) and self._chance.random() < self.far_loss:
-            link.free_at = max(link.free_at, self._timeline.now + _RETRANSMISSION_S)
+        is_queued = self._overflows(name, send.address)
+        loss = self.far_loss * self.is_far(name, send.address) + _OVERFLOWING_LOSS * is_queued
+        if link and (is_queued or loss):
+            held_s = _QUEUE_S * is_queued + _RETRANSMISSION_S * (self._chance.random() < loss)
+            link.free_at = max(link.free_at, self._timeline.now + held_s)
         super().send(source, send)
 
     def _carry(self, source, peer, link, gigabits: float) -> None:
