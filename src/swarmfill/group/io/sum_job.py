@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 import socket
+import time
 from array import array
 from collections import defaultdict, deque
 
@@ -12,7 +13,7 @@ import xxhash
 
 from swarmfill import _native
 from swarmfill.group.allreduce import checksums
-from swarmfill.group.allreduce.stripes import Circuit, Ship
+from swarmfill.group.allreduce.stripes import STILL_S, Awaited, Circuit, Ship
 from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
 from swarmfill.group.events import TOP_CODES, Contribute
@@ -81,6 +82,8 @@ class SumJob:
         }
         """The stripes whose additions have yet to be marked."""
         self.told_at = 0.0
+        self._arrivals: dict[str, tuple[int, float]] = {}
+        """By sender, the bytes that have come, and since when."""
         self.meter = LinkMeter()
         self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
 
@@ -136,6 +139,16 @@ class SumJob:
         inbound.expect(number, sink)
         self.stirred.set()
         return sum(spans[stripe][2] for stripe in self._due_from[sender])
+
+    def awaited(self) -> Awaited:
+        awaited, now, still = self.circuit.awaited, time.monotonic(), list[str]()
+        for name in dict.fromkeys((*awaited.terms, *awaited.totals)):
+            size_bytes = self.inbound[name].received_bytes if name in self.inbound else 0
+            if self._arrivals.get(name, (-1,))[0] != size_bytes:
+                self._arrivals[name] = size_bytes, now
+            elif now - self._arrivals[name][1] > STILL_S:
+                still.append(name)
+        return awaited._replace(still=tuple(still))
 
     def measure(self, last: bool = False) -> None:
         self.meter.sample(self.outbound, self.inbound, last)

@@ -7,7 +7,7 @@ from collections import defaultdict, deque
 from typing import Protocol, cast
 
 from swarmfill.group.allreduce.attempts import Headway
-from swarmfill.group.allreduce.stripes import Circuit
+from swarmfill.group.allreduce.stripes import STILL_S, Awaited, Circuit
 from swarmfill.group.context import Summed
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.log.records import digest
@@ -36,6 +36,8 @@ class _Job:
         self.circuit = Circuit(exchange.duties, exchange.contribution is not None)
         self.values: dict[tuple[int, str | None], list[float]] = {}
         self.summed: Summed | None = None
+        self.moved_at: dict[str, float] = {}
+        """By sender, when its bytes were last seen to be arriving."""
         self.is_void = False
         """It was given up, so what it has yet to send is taken back."""
 
@@ -70,7 +72,7 @@ class Exchanger:
     def tick(self) -> None:
         if job := self._job:
             rate, link_s = self._measure(job.exchange.plan.length)
-            headway = Headway(len(job.values), job.circuit.awaited, job.summed, rate, 0.0, link_s)
+            headway = Headway(len(job.values), self._awaited(job), job.summed, rate, 0.0, link_s)
             self._sidecar.on_headway(job.exchange, headway._replace(checksum=0))
 
     def receive(self, sender: str, tag: _Tag, stripe: int, values: list[float]) -> None:
@@ -81,6 +83,16 @@ class Exchanger:
             self._waiting[key] = tag, {}
         self._waiting[key][1][stripe] = values
         self._advance_all()
+
+    def _awaited(self, job: _Job) -> Awaited:
+        awaited, now, still = job.circuit.awaited, self._world.timeline.now, list[str]()
+        for name in dict.fromkeys((*awaited.terms, *awaited.totals)):
+            peer = cast("Driver | None", self._world.network.listening.get(name))
+            if peer and not peer.lane.stops and peer.exchanger._queues[self._sidecar.host.name]:
+                job.moved_at[name] = now
+            if now - job.moved_at.setdefault(name, now) > STILL_S:
+                still.append(name)
+        return awaited._replace(still=tuple(still))
 
     def _measure(self, length: int) -> tuple[int, tuple[float, float]]:
         """As `Headway` has them. A real member has to find its rates out."""
@@ -110,6 +122,7 @@ class Exchanger:
                 from_above = (sender := key[0]) == exchange.duties[stripe].parent
                 values[stripe, None if from_above else sender] = landed
                 circuit.landed(stripe, sender)
+                job.moved_at[sender] = self._world.timeline.now
         for stripe in circuit.sums(len(exchange.duties)):
             terms = [values[stripe, name] for name in exchange.duties[stripe].feeders]
             terms += [job.own(stripe)] if exchange.contribution else []
