@@ -16,6 +16,10 @@ _WORTHWHILE = 0.8
 """A new deal opens cold connections and voids an early sum. So if trainers do not wait for the
 sums, it is made only if it brings some region's busiest owner's time down to this share."""
 
+_PRESSING = 0.5
+"""Rates are measured roughly. They call for a new deal only if the updates would take this share of
+that owner's link."""
+
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
 
@@ -61,11 +65,7 @@ class CellPlanner:
                 return b"", ()
             shares = self._without_weak_regions(shares, regions, rates)
             seated = {name: share for name, share in self._seated().items() if name in regions}
-            new_s, old_s = (_busiest_s(each, regions, rates) for each in (shares, seated))
-            is_better = new_s.keys() != old_s.keys() or any(
-                new_s[region] <= _WORTHWHILE * old_s[region] for region in new_s
-            )
-            if is_broken or is_better or not self.needed_rate:
+            if is_broken or not self.needed_rate or self._is_better(shares, seated, regions, rates):
                 self._cells = cells.deal(shares, view.slots, regions, self._cells)
             self._considered, self._rates = set(), dict(rates)
         self._considered = (self._considered | able).intersection(view.slots)
@@ -73,6 +73,23 @@ class CellPlanner:
         seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
+
+    def _is_better(
+        self,
+        shares: Mapping[str, int],
+        seated: Mapping[str, int],
+        regions: Mapping[str, str],
+        rates: Mapping[str, float],
+    ) -> bool:
+        """It relieves an owner that is pressed, or it would be better on equal links too."""
+        for known in rates, {}:
+            new_s, old_s = (_busiest_s(each, regions, known) for each in (shares, seated))
+            if new_s.keys() != old_s.keys():
+                return True
+            pressed = (r for r in old_s if not known or self.needed_rate * old_s[r] > _PRESSING)
+            if any(new_s[region] <= _WORTHWHILE * old_s[region] for region in pressed):
+                return True
+        return False
 
     def _without_weak_regions(
         self, shares: dict[str, int], regions: Mapping[str, str], rates: Mapping[str, float]

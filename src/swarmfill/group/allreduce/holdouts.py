@@ -43,6 +43,9 @@ class Holdouts(NamedTuple):
     """For each, the time in the plan at which it was last seen to be one."""
     edges: frozenset[Edge] = frozenset()
     """Those that have yet to carry their stripes, between members that are heard."""
+    still: frozenset[Edge] = frozenset()
+    """Those of them on which nothing is moving."""
+    unheard: frozenset[str] = frozenset()
 
     def others(self) -> defaultdict[str, set[str]]:
         return _others(self.edges)
@@ -70,7 +73,7 @@ def find(
     """None while the sum waits for more than `most` members, or for their trainers.
 
     What the `spared` lack or owe is put down to the other ends. The `suspects` answer for all
-    their edges.
+    their edges that are moving.
     """
     lacks, unheard, hidden, now_s = reports
     most -= len(unheard) + sum(lack.hop is Hop.FROM_TRAINER for lack in lacks.values())
@@ -83,8 +86,11 @@ def find(
         if sender not in unheard and sender not in hidden
         if lacks.get(sender, lack).hop >= lack.hop
     )
+    still = frozenset(edge for edge in edges if edge[0] in lacks[edge[1]].still)
     forced = {a for edge in edges for a, b in (edge, edge[::-1]) if b in spared and a not in spared}
-    forced |= {end for edge in edges for end in edge}.intersection(suspects).difference(spared)
+    forced |= {end for edge in edges - still for end in edge}.intersection(suspects).difference(
+        spared
+    )
     rest = (edge for edge in edges if not any(end in forced or end in spared for end in edge))
     if (blamed := cover(rest, favored, most - len(forced))) is None or len(forced) > most:
         return None
@@ -92,7 +98,8 @@ def find(
     for edge in edges:
         for name in filter(seen_s.__contains__, edge):
             seen_s[name] = max(seen_s[name], lacks[edge[1]].at_s)
-    return Holdouts(seen_s | dict.fromkeys(sorted(unheard), now_s), edges)
+    seen_s |= dict.fromkeys(sorted(unheard), now_s)
+    return Holdouts(seen_s, edges, still, frozenset(unheard))
 
 
 def cover(edges: Iterable[Edge], favored: str, most: int) -> list[str] | None:
@@ -127,33 +134,3 @@ def _others(edges: Iterable[Edge]) -> defaultdict[str, set[str]]:
         others[sender].add(receiver)
         others[receiver].add(sender)
     return others
-
-
-def apart(edges: Iterable[Edge], regions: Mapping[str, str]) -> set[Edge]:
-    """The routes between regions on which more is lacking than one member could account for."""
-    routes: defaultdict[Edge, list[Edge]] = defaultdict(list)
-    for edge in edges:
-        if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
-            routes[route].append(edge)
-    return {route for route, lacking in routes.items() if cover(lacking, "", 1) is None}
-
-
-class Detour(NamedTuple):
-    remote: frozenset[str] = frozenset()
-    """The regions that are the root of no stripe, and so exchange nothing with each other."""
-    muted: frozenset[str] = frozenset()
-    """Those of them that only receive, since their parcels would reach no root."""
-
-
-def detour(broken: Collection[Edge], regions: Collection[str], favored: str) -> Detour:
-    """Leaves the roots to the regions that can exchange stripes with all that contribute."""
-    routes = [route for route in sorted(broken) if route[0] in regions and route[1] in regions]
-    muted: set[str] = set()
-    while routes and {*regions} <= {*muted, *(end for route in routes for end in route)}:
-        ends = [end for route in routes for end in route]
-        senders = {sender for sender, _ in routes}
-        worst = max(ends, key=lambda end: (ends.count(end), end in senders, end != favored))
-        muted.add(worst)
-        routes = [route for route in routes if worst not in route]
-    remote = muted.union(*routes)
-    return Detour() if remote >= {*regions} else Detour(frozenset(remote), frozenset(muted))

@@ -49,7 +49,10 @@ class Lateness(NamedTuple):
     """They are named if they are late, and never rest."""
     is_overlapped: bool
     is_behind: bool
-    """The trainers have no time to spare for a second chance, or for a trial."""
+    """The trainers have no time to spare, and the step has not given them any back."""
+    went_without: Collection[str]
+    parted: Collection[str]
+    """The leader does not reach them, though others may."""
 
 
 @dataclass
@@ -67,6 +70,18 @@ class Latecomers:
         self._records = defaultdict[str, _Record](_Record)
         self._behind_since: dict[str, float] = {}
         self._is_overlapped = False
+        self._went_without = {*context.view.slow_links}
+        self.unreached: list[str] = []
+        """Those that have long been parted from the leader."""
+
+    def on_trial(self) -> list[str]:
+        """Those that the last step went without, and that the next should wait for.
+
+        One that fetches the updates is always a little behind, until a step waits for it.
+        """
+        context, view = self._context, self._context.view
+        names = self._went_without & context.absentees & view.ranked.keys() - {*view.resting}
+        return sorted(filter(self._keeps_up, names)) if self._is_overlapped else []
 
     def most_resting(self) -> int:
         """Two thirds of the members get each update as it is decided.
@@ -103,9 +118,11 @@ class Latecomers:
 
     def after_sum(self, step: Lateness) -> dict[str, bool]:
         """The view's next `slow_links`, after a step that has values."""
-        view, behind = self._context.view, self._left_behind()
+        view, behind = self._context.view, self._left_behind(step.parted)
+        self.unreached = [name for name in behind if name in step.parted]
+        kept = {*step.kept, *self.unreached}
         late_s = {**dict.fromkeys(behind, 0.0), **step.delayed, **step.missed}
-        self._is_overlapped = step.is_overlapped
+        self._is_overlapped, self._went_without = step.is_overlapped, {*step.went_without}
         links = self.after_step(step.is_behind)
         for name in self._records.keys() - view.members.keys():
             del self._records[name]
@@ -118,7 +135,7 @@ class Latecomers:
             if links.get(name) or not (self._is_habitual(name, step) or name in behind):
                 continue
             has_room = self.room([name, *step.missed, *filter(links.get, links)]) >= 0
-            links[name] = has_room and self.may_rest(name) and name not in step.kept
+            links[name] = has_room and self.may_rest(name) and name not in kept
             if links[name]:
                 self._rest(name, late_s[name], step.is_overlapped)
         return links
@@ -172,11 +189,11 @@ class Latecomers:
             rest_s = min(max(_BLOCKING_RESTS * late_s, _LEAST_REST_S), most_s)
         record.rests, record.rests_until = record.rests + 1, self._context.clock.now + rest_s
 
-    def _left_behind(self) -> list[str]:
-        """Those that have long been heard, and still lack updates that they have missed."""
+    def _left_behind(self, parted: Collection[str]) -> list[str]:
+        """Those that have long been `parted`, or heard and short of updates that they missed."""
         context, now = self._context, self._context.clock.now
         absent = (n for n in context.absentees if n in context.view.ranked and n != context.me.name)
-        behind = [name for name in absent if context.confirms(name) and context.lagging(name)]
+        behind = [n for n in absent if n in parted or (context.confirms(n) and context.lagging(n))]
         behind = [name for name in behind if name not in context.view.resting]
         self._behind_since = {name: self._behind_since.get(name, now) for name in sorted(behind)}
         return [name for name, since in self._behind_since.items() if now - since > _BEHIND_S]

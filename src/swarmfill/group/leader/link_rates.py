@@ -36,10 +36,12 @@ class LinkRates:
     def too_low(self, needed_rate: float, size_bytes: int) -> list[str]:
         """The links, far slower than most, that updates at this rate would more than half fill."""
         least = min(2 * needed_rate, size_bytes / NOTABLE_S)
-        if not (low := [name for name, rate in self.in_use.items() if rate < least]):
-            return []
-        usual = statistics.median(self.in_use.values())
-        return sorted((n for n in low if 2 * self.in_use[n] < usual), key=self.in_use.__getitem__)
+        return [name for name in self.far_lower() if self.in_use[name] < least]
+
+    def far_lower(self) -> list[str]:
+        """The links with under half the usual rate."""
+        usual = statistics.median(self.in_use.values() or [0.0])
+        return [name for name, rate in self.in_use.items() if 2 * rate < usual]
 
     def lower(self, rates: Mapping[str, float]) -> None:
         """An owner that has slowed would otherwise keep its share until its old rate has faded."""

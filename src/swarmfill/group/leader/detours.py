@@ -1,0 +1,93 @@
+"""The routes between regions that do not carry stripes, and the way round them."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from swarmfill.group.allreduce.holdouts import Edge, cover
+from swarmfill.group.context import Context
+
+_BROKEN_S, _LONGEST_BROKEN_S, _BROKEN_SUMS = 15.0, 120.0, 4
+"""A route is tried again after both, since sums may be further apart than that time. Each trial
+that fails doubles the time."""
+
+
+class Detour(NamedTuple):
+    remote: frozenset[str] = frozenset()
+    """The regions that are the root of no stripe, and so exchange nothing with each other."""
+    muted: frozenset[str] = frozenset()
+    """Those of them that cannot exchange stripes with the roots. They get the total if they can."""
+
+
+def apart(edges: Iterable[Edge], regions: Mapping[str, str], most: int = 1) -> set[Edge]:
+    """The routes on which more is lacking than `most` members could account for."""
+    routes: defaultdict[Edge, list[Edge]] = defaultdict(list)
+    for edge in edges:
+        if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
+            routes[route].append(edge)
+    return {route for route, lacking in routes.items() if cover(lacking, "", most) is None}
+
+
+def detour(broken: Collection[Edge], sizes: Mapping[str, int], favored: str) -> Detour:
+    """The one in which the most members count, and then the most receive."""
+    routes = {route for route in broken if route[0] in sizes and route[1] in sizes}
+    if not routes:
+        return Detour()
+
+    def unreached(region: str) -> set[str]:
+        return {receiver for sender, receiver in routes if sender == region}
+
+    def parted(region: str) -> set[str]:
+        return unreached(region) | {sender for sender, receiver in routes if receiver == region}
+
+    def loss(hub: str) -> tuple[int, int, bool]:
+        muted, deaf = (sum(sizes[each] for each in some(hub)) for some in (parted, unreached))
+        return muted, deaf, favored in parted(hub)
+
+    muted = parted(hub := min(sorted(sizes), key=loss))
+    roots = {r for r in sizes if parted(r) <= muted and unreached(r) <= unreached(hub)} - muted
+    return Detour(frozenset(sizes.keys() - roots), frozenset(muted))
+
+
+class Detours:
+    def __init__(self, context: Context, unfit: Collection[str]) -> None:
+        """A region whose members are all `unfit` owns nothing, so its routes do not matter."""
+        self._context, self._unfit, self._sums = context, unfit, 0
+        self.broken: dict[Edge, tuple[float, int]] = {}
+        """The time and the sum until which each route is avoided."""
+        self._broken_s: dict[Edge, float] = {}
+        self.avoid(context.view.apart)
+
+    def present(self, besides: Collection[Edge] = ()) -> Detour:
+        """Round the broken routes, and any `besides`."""
+        if not (self.broken or besides):
+            return Detour()
+        context, view = self._context, self._context.view
+        regions = {name: region for region, names in view.trees.items() for name in names}
+        heard = view.ranked.keys() & regions.keys()
+        owning = {regions[name] for name in heard if name not in self._unfit}
+        sizes = Counter(regions[name] for name in heard if regions[name] in owning)
+        return detour({*self.broken, *besides}, sizes, context.me.region)
+
+    def muted(self, besides: Collection[Edge] = ()) -> list[str]:
+        trees = self._context.view.trees
+        return [name for region in sorted(self.present(besides).muted) for name in trees[region]]
+
+    def is_leader_deaf(self) -> bool:
+        """The total cannot reach this worker's region."""
+        way, own = self.present(), self._context.me.region
+        return own in way.muted and any(a not in way.remote and b == own for a, b in self.broken)
+
+    def avoid(self, routes: Iterable[Edge]) -> None:
+        now = self._context.clock.now
+        for route in sorted(routes):
+            for_s = min(2 * self._broken_s.get(route, _BROKEN_S / 2), _LONGEST_BROKEN_S)
+            self._broken_s[route] = for_s
+            self.broken[route] = now + for_s, self._sums + _BROKEN_SUMS
+
+    def end_sum(self) -> None:
+        self._sums, now = self._sums + 1, self._context.clock.now
+        self._broken_s = {r: s for r, s in self._broken_s.items() if r in self.broken}
+        self.broken = {r: at for r, at in self.broken.items() if at[0] > now or at[1] > self._sums}

@@ -1,0 +1,64 @@
+"""What the leader remembers of the owners: who must not be one, and whose edges are still cold."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from swarmfill.group import bits
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.holdouts import Edge
+from swarmfill.group.context import Context
+from swarmfill.group.messages import StripePlan
+
+_UNFIT_S, _UNFIT_SUMS = 120.0, 16
+"""A member owns no stripe for both, since sums may be further apart than that time."""
+
+_COLD_SUMS, _WARM_S = 2, 30.0
+"""After a change of owners, or a pause of so long, the far edges of so many sums start slowly."""
+
+
+class Owners:
+    def __init__(self, context: Context) -> None:
+        self._context, self._sums = context, 0
+        self.unfit: dict[str, tuple[float, int]] = {}
+        """The time and the sum until which each member owns no stripe."""
+        self._layout: stripes.StripeLayout | None = None
+        self._cold_sums, self._summed_at = _COLD_SUMS, context.clock.now
+        if context.last_plan:
+            plan, slots = context.last_plan
+            self.unseat(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
+
+    def unseat(self, names: Iterable[str]) -> None:
+        until = self._context.clock.now + _UNFIT_S, self._sums + _UNFIT_SUMS
+        self.unfit |= dict.fromkeys(names, until)
+
+    def planned(self, plan: StripePlan) -> None:
+        before, self._layout = self._layout, stripes.layout(self._context.view, plan)
+        if plan.fresh or any(plan.renewed) or not before or _seats(before) != _seats(self._layout):
+            self._cold_sums = _COLD_SUMS
+
+    def is_cold(self, edge: Edge) -> bool:
+        """Within a cell everybody sends to every owner, and a round trip costs next to nothing."""
+        context = self._context
+        if not self._layout or not (self._cold_sums or self._has_paused()):
+            return False
+        homes, members = self._layout.homes, context.view.members
+        regions = {members[end].region for end in edge if end in members}
+        return homes.get(edge[0]) is not homes.get(edge[1]) or len(regions) > 1
+
+    def end_sum(self) -> None:
+        """Beyond half, the earliest get their stripes back, or the rest would have too many."""
+        now, most = self._context.clock.now, max(len(self._context.view.slots) // 2, 2)
+        self._sums, self._cold_sums = self._sums + 1, max(self._cold_sums - 1, 0)
+        self._summed_at = now
+        for place, name in enumerate(sorted(self.unfit, key=self.unfit.__getitem__)[::-1]):
+            at, sums = self.unfit[name]
+            if place >= most or (at <= now and sums <= self._sums):
+                del self.unfit[name]
+
+    def _has_paused(self) -> bool:
+        return self._context.clock.now - self._summed_at > _WARM_S
+
+
+def _seats(layout: stripes.StripeLayout) -> list[object]:
+    return [(cell.seats, cell.shares, cell in layout.roots) for cell in layout.cells]
