@@ -20,7 +20,7 @@ from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.world import World
 
-WARM_S, MINUTE_S = 20.0, 60.0
+WARM_S, MINUTE_S = 10.0, 60.0
 COLUMNS = (
     *("fault", "trained in the worst minute", "longest pause, s", "sound offers counted"),
     *("others' offers", "lag: median; highest", "syncs' worth between regions"),

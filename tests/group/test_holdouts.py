@@ -1,7 +1,7 @@
 """Who a sum waits for. Faults are planted in real circuits, and must be found from the reports."""
 
 import random
-from collections import deque
+from collections import Counter, deque
 
 import pytest
 from msgspec.structs import replace
@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import holdouts, stripes
 from swarmfill.group.allreduce.cell_planner import CellPlanner
-from swarmfill.group.allreduce.holdouts import Detour, Holdouts, Hop, Lack, Reports
+from swarmfill.group.allreduce.holdouts import Holdouts, Hop, Lack, Reports
+from swarmfill.group.leader import detours
 from swarmfill.group.leader.deadlines import Deadlines, Limits, Overdue
+from swarmfill.group.leader.detours import Detour
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import StripePlan
 
@@ -80,12 +82,12 @@ def test_broken_routes_are_gone_round_and_every_other_value_counts_once(seed):
     planted = {r for r in routes if (r[0] == hole if seed % 2 else {*r} == {*pair})}
     homeless = [name for name in regions if regions[name] == chance.choice("abcd")] * (seed > 8)
     for _ in range(4):
-        detour = holdouts.detour(broken, "abcd", "a")
+        detour = detours.detour(broken, dict.fromkeys("abcd", 1), "a")
         view, plan = planned(regions, detour, homeless[:1])
         reports, totals = circulate(view, plan, lambda a, b: (regions[a], regions[b]) in planted)
         if not reports.lacks:
             break
-        broken |= holdouts.apart(holdouts.find(reports, len(regions), "").edges, regions)
+        broken |= detours.apart(holdouts.find(reports, len(regions), "").edges, regions)
         assert broken <= planted
     assert not reports.lacks and stripes.layout(view, plan).loses_nothing
     assert detour.muted == ({hole} if seed % 2 else set())
@@ -117,11 +119,15 @@ def test_a_plan_that_would_lose_values_in_an_idle_owner_is_known():
         ("ab", "ab", "a", "a"),
         ("ab ba", "ab", "b", "b"),
         ("ab cd", "abcd", "abc", "c"),
+        ("ab", "aaaaab", "b", "b"),
+        ("ab ba", "abbb", "a", "a"),
+        ("ba ca da", "abcd", "a", "a"),
+        ("ab ba cd dc", "aabbccd", "abd", "d"),
         ("ax", "ab", "", ""),
     ],
 )
-def test_some_region_is_always_left_to_be_a_root(broken, regions, remote, muted):
-    found = holdouts.detour([tuple(each) for each in broken.split()], regions, "a")
+def test_a_detour_leaves_a_root_and_mutes_the_fewest_members(broken, regions, remote, muted):
+    found = detours.detour([tuple(each) for each in broken.split()], Counter(regions), "a")
     assert found == Detour(frozenset(remote), frozenset(muted))
 
 
@@ -141,11 +147,11 @@ def limits(slack_s=None, needs_s=None):
     return Limits(0.8, slack_s, 0.0, lambda _: 1, needs_s or {})
 
 
-def waited(seconds, is_fresh=True, owners=(), **given):
-    deadlines, edges = Deadlines(0.0), frozenset(("slow", name) for name in "xyz")
+def waited(seconds, is_fresh=True, owners=(), peers="xyz", is_cold=False, is_still=False, **given):
+    deadlines, edges = Deadlines(0.0), frozenset(("slow", name) for name in peers)
     for tick in range(round(10 * seconds) + 1):
-        found = Holdouts({"slow": tick / 10 * is_fresh}, edges)
-        deadlines.look(tick / 10, found, True)
+        found = Holdouts({"slow": tick / 10 * is_fresh}, edges, edges if is_still else frozenset())
+        deadlines.look(tick / 10, found, True, lambda _: is_cold)
     return deadlines.overdue(found, owners, limits(**given))
 
 
@@ -157,8 +163,19 @@ def test_a_report_that_is_never_renewed_accuses_nobody():
 def test_an_owner_first_loses_only_its_stripes_unless_that_cannot_help():
     assert waited(0.7, owners=["slow"]) == Overdue([], [])
     assert waited(0.9, owners=["slow"]) == Overdue(["slow"], [])
-    for given in {"slack_s": 0.0}, {"needs_s": {"slow": 2.0}}:
-        assert waited(0.9, owners=["slow"], **given) == Overdue(["slow"], ["slow"])
+    assert waited(0.9, owners=["slow"], needs_s={"slow": 2.0}) == Overdue(["slow"], ["slow"])
+
+
+@pytest.mark.parametrize("edges", [{"is_cold": True}, {"peers": "x"}])
+def test_cold_edges_or_a_lone_one_hardly_accuse_an_owner_unless_they_stand_still(edges):
+    assert not waited(3.0, owners=["slow"], **edges).owners
+    assert waited(3.4, owners=["slow"], **edges).owners == ["slow"]
+    assert waited(0.9, owners=["slow"], is_still=True, **edges).owners == ["slow"]
+
+
+def test_the_trainers_slack_is_not_spent_on_a_member_whose_edges_stand_still():
+    assert waited(0.9, slack_s=2.0, is_still=True).others
+    assert not waited(0.9, slack_s=2.0, is_still=True, peers="x").others
 
 
 def test_the_trainers_slack_is_the_deadline_but_never_less_than_a_cold_edge_needs():

@@ -52,7 +52,8 @@ class WideNetwork(Network):
         now, round_trips = self._timeline.now, 0
         window_bytes, used_at = self._windows.get((a, b), (0.0, -math.inf))
         if now - used_at > _KEPT_S:
-            window_bytes, round_trips = _FIRST_WINDOW_BYTES, _OPENING_ROUND_TRIPS
+            is_open = now - self._windows.get((b, a), (0.0, -math.inf))[1] <= _KEPT_S
+            window_bytes, round_trips = _FIRST_WINDOW_BYTES, _OPENING_ROUND_TRIPS * (not is_open)
         while size_bytes > window_bytes:
             size_bytes, window_bytes = size_bytes - window_bytes, 2 * window_bytes
             round_trips += 1

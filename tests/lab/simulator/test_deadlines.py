@@ -7,9 +7,9 @@ import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
-from swarmfill.group.allreduce import holdouts
 from swarmfill.group.allreduce.tallies import Tallies
-from swarmfill.group.leader.blame import Blame
+from swarmfill.group.leader import detours
+from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.leader.remedies import Remedies
 from swarmfill.lab.simulator.model import Host
@@ -78,13 +78,13 @@ def test_regions_that_are_cut_apart_all_count_and_send_no_more_than_before():
             assert world.network.far_bytes < 7 * 8e6 * (len(world.ledger.contributors) - syncs)
             assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
 
-    assert_needs_its_rule(story, holdouts, "apart", lambda *_: set())
+    assert_needs_its_rule(story, detours, "apart", lambda *_: set())
 
 
 @pytest.mark.parametrize(
     ("fault", "owner", "name", "mutant"),
     [
-        ("black-hole", Blame, "end_sum", lambda *_: None),
+        ("black-hole", Detours, "end_sum", lambda *_: None),
         ("thin-uplink", Latecomers, "_keeps_up", lambda *_: False),
     ],
 )

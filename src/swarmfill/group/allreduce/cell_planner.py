@@ -32,7 +32,7 @@ class CellPlanner:
         """`last` has the cells and the slots of the last plan that this worker followed. A new
         leader keeps those cells until it measures other `rates` than that plan had."""
         self._cells = cells.decode(*last)
-        self._considered = {name for cell in self._cells for name in cell.members}
+        self._considered = {*self._seated()}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
         self._rates = dict(rates)
         self.needed_rate = 0.0
