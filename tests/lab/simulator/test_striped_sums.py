@@ -242,7 +242,7 @@ def test_a_member_whose_copy_crawls_is_not_waited_for():
 
 
 def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeypatch, caplog):
-    monkeypatch.setattr("swarmfill.group.leader.blame._UNFIT_S", 1.0)
+    monkeypatch.setattr("swarmfill.group.leader.owners._UNFIT_S", 1.0)
     world = group("aaaa", striped=True, update_bytes=100 << 20, step_s=3.0)
     take_steps(world, 8)
     world.timeline.run(1)

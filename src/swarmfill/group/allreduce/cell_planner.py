@@ -16,9 +16,9 @@ _WORTHWHILE = 0.8
 """A new deal opens cold connections and voids an early sum. So if trainers do not wait for the
 sums, it is made only if it brings some region's busiest owner's time down to this share."""
 
-_PRESSING = 0.5
-"""Rates are measured roughly. They call for a new deal only if the updates would take this share of
-that owner's link."""
+_PRESSING, _CLEAR_GAIN = 0.5, 0.33
+"""Rates are measured roughly. They call for a new deal only if the updates would take the first
+share of that owner's link, or its time would fall to the second."""
 
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
@@ -32,7 +32,7 @@ class CellPlanner:
         """`last` has the cells and the slots of the last plan that this worker followed. A new
         leader keeps those cells until it measures other `rates` than that plan had."""
         self._cells = cells.decode(*last)
-        self._considered = {*self._seated()}
+        self._considered = {name for cell in self._cells for name in cell.members}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
         self._rates = dict(rates)
         self.needed_rate = 0.0
@@ -86,9 +86,10 @@ class CellPlanner:
             new_s, old_s = (_busiest_s(each, regions, known) for each in (shares, seated))
             if new_s.keys() != old_s.keys():
                 return True
-            pressed = (r for r in old_s if not known or self.needed_rate * old_s[r] > _PRESSING)
-            if any(new_s[region] <= _WORTHWHILE * old_s[region] for region in pressed):
-                return True
+            for region, seconds in old_s.items():
+                is_pressed = not known or self.needed_rate * seconds > _PRESSING
+                if new_s[region] <= (_WORTHWHILE if is_pressed else _CLEAR_GAIN) * seconds:
+                    return True
         return False
 
     def _without_weak_regions(
@@ -109,6 +110,9 @@ class CellPlanner:
     def _is_outdated(self, view: View, able: set[str], rates: Mapping[str, float]) -> bool:
         if any(rates.get(name) != self._rates.get(name) for name in able):
             return True
+        seated = self._seated().keys()
+        if any(seated.isdisjoint(n) and len(able & {*n}) > 1 for n in view.trees.values()):
+            return True  # A region is back, or it was too weak and may be no longer.
         if newcomers := able - self._considered:
             dealt = zip(view.slots, stripes.shares(view, able, rates), strict=True)
             return any(share and name in newcomers for name, share in dealt)

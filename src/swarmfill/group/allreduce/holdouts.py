@@ -47,9 +47,6 @@ class Holdouts(NamedTuple):
     """Those of them on which nothing is moving."""
     unheard: frozenset[str] = frozenset()
 
-    def others(self) -> defaultdict[str, set[str]]:
-        return _others(self.edges)
-
 
 class Reports(NamedTuple):
     """What has reached the leader."""
@@ -108,7 +105,7 @@ def cover(edges: Iterable[Edge], favored: str, most: int) -> list[str] | None:
     Nothing tells the ends of a lone edge apart. Both are given, unless one is `favored`, and they
     count as one.
     """
-    others = _others(edges)
+    others = peers_on(edges)
     queue = sorted((-len(ends), name == favored, name) for name, ends in others.items())
     found: list[str] = []
     while queue:
@@ -127,7 +124,7 @@ def cover(edges: Iterable[Edge], favored: str, most: int) -> list[str] | None:
     return found
 
 
-def _others(edges: Iterable[Edge]) -> defaultdict[str, set[str]]:
+def peers_on(edges: Iterable[Edge]) -> defaultdict[str, set[str]]:
     """For each end, those at the other ends of its edges."""
     others: defaultdict[str, set[str]] = defaultdict(set)
     for sender, receiver in edges:

@@ -30,7 +30,10 @@ _CATCHING_UP_S = 16.0
 """A trial is put off for so long at most while the syncs are behind."""
 
 _BEHIND_S = _NEEDED_S = 5.0
-_MOST_DOUBLINGS = _TRAILING_STEPS = 4
+_MOST_DOUBLINGS = 4
+
+_TRAILING_S = 1.6
+"""A member that lacks no older record can draw level within a deadline."""
 
 _LEVEL_STEP_S = 0.3
 """Steps of this length leave a learner the time to say that it holds the last."""
@@ -205,6 +208,8 @@ class Latecomers:
         state = context.peer(name).state
         if self._is_overlapped and name in context.view.ranked:
             # On a link that is nearly full it draws level only if a step waits for it.
-            return context.confirms(name) and state.step >= context.view.step - _TRAILING_STEPS
+            missed = context.log.after(state.index)
+            is_near = missed and context.clock.now - missed.at < _TRAILING_S
+            return context.confirms(name) and bool(is_near or state.index >= context.view.index)
         is_level = state.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
         return context.confirms(name) and is_level and not context.far_behind(state.index)
