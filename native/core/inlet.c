@@ -126,9 +126,12 @@ static void free_all(Expected *each) {
     }
 }
 
-static PyObject *inlet_forget(Inlet *self, PyObject *unused) {
-    if (!require_own(self->end.threads.generation)) return NULL;
-    Expected *older = self->newest ? atomic_exchange(&self->newest->earlier, NULL) : NULL, *last = older;
+static PyObject *inlet_forget(Inlet *self, PyObject *args) {
+    unsigned first_kept = UINT32_MAX;
+    if (!require_own(self->end.threads.generation) || !PyArg_ParseTuple(args, "|I", &first_kept)) return NULL;
+    Expected *kept = self->newest;
+    while (kept && kept->earlier && sink_number(kept->earlier->sink) >= first_kept) kept = kept->earlier;
+    Expected *older = kept ? atomic_exchange(&kept->earlier, NULL) : NULL, *last = older;
     while (last && last->earlier) last = last->earlier;
     if (last) {
         last->earlier = self->forgotten;
@@ -170,6 +173,6 @@ static void inlet_dealloc(Inlet *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-static PyMethodDef methods[] = {END_METHODS, METHOD(inlet, expect, METH_VARARGS), METHOD(inlet, forget, METH_NOARGS),
+static PyMethodDef methods[] = {END_METHODS, METHOD(inlet, expect, METH_VARARGS), METHOD(inlet, forget, METH_VARARGS),
                                 METHOD(inlet, counters, METH_NOARGS), METHOD(inlet, ring_at, METH_VARARGS), {NULL}};
 TYPE(Inlet, inlet, .tp_methods = methods);

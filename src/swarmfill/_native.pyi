@@ -262,8 +262,8 @@ class Inlet(_End):
     def expect(self, sink: Sink, source: int, /) -> None:
         """In the order of their numbers. A block for a later sink waits until that is told."""
 
-    def forget(self) -> None:
-        """Lets go of all sinks but the last."""
+    def forget(self, first_kept: int = ..., /) -> None:
+        """Lets go of all sinks but the last, and but those from this number on."""
 
     def counters(self) -> tuple[int, int, int, int, int, int, int, int, int, float, float, float]:
         """The fields of `bulk.streams.Counters`."""

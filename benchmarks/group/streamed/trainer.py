@@ -4,25 +4,29 @@ The life, the node and the pace are the product's. An offer is a few floats that
 the links as a real one. Nothing is screened, and no batch is dealt.
 """
 
-import statistics
 import struct
 
 import numpy as np
+from msgspec.structs import replace
 
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker, _Sleep
+from swarmfill.outer.consignor import Consignor
 from swarmfill.outer.schedule import Schedule
-from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 
 STEP_S, OFFER_BYTES, _APPLY_S_PER_BYTE, _LOOK_S = 0.4, 2048, 0.04 / 36e6, 0.02
-_NOTE = struct.Struct("ddii")
+_NOTE, _PARTS = struct.Struct("ddii"), 100
 
 
 def value(name: str, sync: int) -> int:
     return 1 + (int(name[1:]) * 31 + sync * 17) % 101
+
+
+def _deposit(sync: int, rows: np.ndarray, weight: float) -> tuple[events.Deposit, float]:
+    return events.Deposit(sync, weight, rows.tobytes()), 101.0
 
 
 class Ledger:
@@ -40,23 +44,30 @@ class Ledger:
         notes = self.notes[stepped.step] = [*map(_NOTE.unpack, stepped.notes.values())]
         first, due = self.syncs_at[stepped.step - 1], max((n[2] for n in notes), default=0)
         self.syncs_at[stepped.step] = first + due
-        self.contributors += [(now, frozenset(stepped.contributors))] * due
+        ranks = zip(stepped.contributors, stepped.ranks, strict=True)
+        offered = {name: _NOTE.unpack(stepped.notes[rank])[3] for name, rank in ranks}
+        names = [{n for n, mask in offered.items() if mask >> at & 1} for at in range(16)]
+        self.contributors += [(now, frozenset(each)) for each in names[:due]]
         totals = np.frombuffer(stepped.payload, np.float32).reshape(-1, OFFER_BYTES // 4)
-        for sync, total in enumerate(totals, first):
-            if (total != sum(value(name, sync) for name in stepped.contributors)).any():
-                raise Violation(f"sync {sync} is not the sum of its contributors")
+        for at, total in enumerate(totals):
+            if (total != sum(value(name, first + at) for name in names[at])).any():
+                raise Violation(f"sync {first + at} is not the sum of its contributors")
 
 
 class Trainer(Worker):
     def __init__(self, world, *arguments, **named) -> None:
-        self._schedule = Schedule(100, 100, world.overlap)
+        self._schedule = Schedule(_PARTS, _PARTS, world.overlap)
         self._pace = SyncPace(1.0, world.timeline.now, founding=False)
-        self._pace.is_pipelined = world.sync_bytes >= early.LEAST_BYTES
         self._inner = self._syncs = 0
-        self._syncs_after = self._waits_since = self._expected = None
+        self._waits_since = None
+        self._staged: dict[int, np.ndarray] = {}
+        self._sent_at: dict[int, int] = {}
         self.waits: list[tuple[float, float]] = []
         self.lags: list[tuple[float, int]] = []
         super().__init__(world, *arguments, **named)
+        self._consignor = Consignor(self._schedule, world.sync_bytes, _deposit, self.sidecar.submit)
+        self._consignor.offer_bytes = OFFER_BYTES
+        self.sidecar.on_shipped = self._consignor.departed.append
 
     def all_waits(self) -> list[tuple[float, float]]:
         since = self._waits_since
@@ -67,6 +78,7 @@ class Trainer(Worker):
         self._pace.stepped(now := self._world.timeline.now)
         self.lags.append((now, self._inner - self._syncs))
         self._waits_since = now
+        self._stage()
         self._begin_step()
 
     def _begin_step(self) -> None:
@@ -83,23 +95,25 @@ class Trainer(Worker):
     def _steps_left(self, syncs: int) -> int:
         return self._syncs + syncs - max(self._inner, self._syncs - 1)
 
-    def _fitting(self, syncs: int) -> int:
-        syncs = min(syncs, early.MOST_SYNCS) if self._pace.is_pipelined else syncs
-        return min(max(syncs, 1), self._schedule.most_syncs(self._world.sync_bytes))
+    def _stage(self) -> None:
+        """As a trainer that keeps up, it copies each part when its sync is due."""
+        pace, uplink, now = self._pace, self._consignor.uplink, self._world.timeline.now
+        due = range(max(self._syncs, self._inner - 1), self._inner)
+        if uplink.is_thin:
+            allowed = [n for n in range(self._syncs, self._syncs + _PARTS) if n not in self._staged]
+            unsent = lambda part: self._inner - self._sent_at.get(part, 0)  # noqa: E731
+            due = uplink.choose(allowed, unsent, self._inner, pace.step_s, now)
+        for sync in due:
+            self._staged.setdefault(sync, np.full(OFFER_BYTES // 4, value(self.name, sync), "f"))
+        self._deposit_ahead()
 
-    def _offers(self, syncs: range) -> dict:
-        values = np.repeat(np.float32([value(self.name, n) for n in syncs]), OFFER_BYTES // 4)
-        ticket, period_s = 64 * syncs.start + len(syncs), len(syncs) * self._pace.period_s
-        return {"weight": 1.0, "payload": values.tobytes(), "ticket": ticket, "period_s": period_s}
-
-    def _give_early(self) -> None:
-        self.lane.later(_LOOK_S, self._give_early)
-        if self._expected:
-            step, syncs = self._expected
-            further, now = syncs.stop - self._syncs, self._world.timeline.now
-            if self._steps_left(further) <= 0 or now >= self._pace.passed_at(further):
-                self._expected = None
-                self.sidecar.submit(events.Contribute(step, is_early=True, **self._offers(syncs)))
+    def _deposit_ahead(self) -> None:
+        consignor = self._consignor
+        wanted = consignor.wanted(self._staged) if consignor.is_ahead else []
+        consignor.keep_only(wanted)
+        for sync in wanted:
+            if not consignor.holds(sync, self._staged[sync]):
+                consignor.put(sync, (self._staged[sync], 1.0), self._world.timeline.now)
 
     def _program(self, founding_size: int):
         life, pace, timeline = self.life, self._pace, self._world.timeline
@@ -111,7 +125,6 @@ class Trainer(Worker):
         while life.rank is None:
             yield from life.commit(events.Contribute(life.step, 1.0, b"", events.Flaw.DECLARED))
         self._begin_step()
-        self._give_early()
         while True:
             self.pulls.release()
             self._syncs = self._world.ledger.syncs_at[life.step]
@@ -126,24 +139,26 @@ class Trainer(Worker):
         return left <= 0 or now >= self._pace.send_at(now, left, prepared=True)
 
     def _contribution(self) -> events.Contribute:
-        pace, now, step = self._pace, self._world.timeline.now, self.life.step
+        pace, consignor, now = self._pace, self._consignor, self._world.timeline.now
         syncs = range(self._syncs, self._syncs + pace.syncs)
         due = sum(self._steps_left(at + 1) <= 0 for at in range(pace.syncs))
         wanted = pace.sending(now, self._steps_left(len(syncs)))
-        wanted = 0 if wanted is None else self._fitting(wanted)
-        note = _NOTE.pack(*pace.timing(now, self._steps_left(1)), due, wanted)
-        self._expected = None
-        if pace.is_pipelined and (wanted := self._syncs_after):
-            self._expected = step + 1, range(syncs.stop, syncs.stop + wanted)
-        next_length = wanted * OFFER_BYTES if wanted else None
-        slack_s = pace.spare_s(now, self._steps_left(1), self._schedule.overlap)
-        return events.Contribute(
-            step,
-            slack_s=slack_s,
-            note=note,
-            peak=101.0,
-            next_length=next_length,
-            **self._offers(syncs),
+        consignor.period_s = pace.period_s
+        consignor.hear(now)
+        for sync in () if consignor.uplink.is_thin else syncs:  # A slow trainer copies ahead.
+            self._staged.setdefault(sync, np.full(OFFER_BYTES // 4, value(self.name, sync), "f"))
+        rows = {n: self._staged.get(n) if consignor.uplink.may_commit(n) else None for n in syncs}
+        offered = sum(1 << at for at, each in enumerate(rows.values()) if each is not None)
+        given = consignor.draw({n: (each, 1.0) for n, each in rows.items()}, True, now)
+        self._deposit_ahead()
+        wanted = wanted is not None and min(max(wanted, 1), consignor.most_syncs)
+        return replace(
+            given,
+            step=self.life.step,
+            period_s=len(syncs) * pace.period_s,
+            slack_s=pace.spare_s(now, self._steps_left(1), self._schedule.overlap),
+            note=_NOTE.pack(*pace.timing(now, self._steps_left(1)), due, offered),
+            next_length=wanted * OFFER_BYTES or None,
         )
 
     def _apply(self, stepped: events.Stepped, scope: set[int] | None) -> None:
@@ -158,8 +173,11 @@ class Trainer(Worker):
         self._block(apply_s, None)
 
     def _applied(self, step: int, synced: int) -> None:
-        ledger = self._world.ledger
+        ledger, now = self._world.ledger, self._world.timeline.now
         self._syncs, notes = ledger.syncs_at[step], ledger.notes[step]
-        self._pace.heard(self._world.timeline.now, [note[:2] for note in notes], synced)
-        wishes = [note[3] for note in notes if note[3]]
-        self._syncs_after = self._fitting(statistics.median_low(wishes)) if wishes else None
+        self._pace.heard(now, [note[:2] for note in notes], synced)
+        syncs = range(self._syncs - synced, self._syncs)
+        counted = {n for n in syncs if self.name in ledger.contributors[n][1]}
+        self._sent_at |= {sync % _PARTS: sync for sync in counted}
+        self._staged = {n: rows for n, rows in self._staged.items() if n >= self._syncs}
+        self._consignor.settle(self._syncs, [n for n in syncs if n not in counted], now)

@@ -2,11 +2,27 @@
 
 from __future__ import annotations
 
+import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
-from swarmfill.group.events import Contribute, Reduction
+from swarmfill.group.events import Contribute, Deposit, Reduction
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import StripePlan
+
+HEAVIEST = 2.0**24
+"""The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
+KEPT_STEPS, _KEPT_BYTES = 16, 512 << 20
+
+
+def is_kept(steps: int, size_bytes: int) -> bool:
+    """Whether owners keep the totals of so many decided steps queued for a late receiver."""
+    return steps <= 1 or (steps <= KEPT_STEPS and size_bytes <= _KEPT_BYTES)
+
+
+def lifted(weight: float, lift: int) -> float:
+    """A weight that reaches the cap has the round begun again."""
+    return min(math.ldexp(weight, lift), HEAVIEST) if lift else weight
 
 
 class Duty(NamedTuple):
@@ -19,6 +35,8 @@ class Duty(NamedTuple):
     """Whose values it adds to its own."""
     followers: tuple[str, ...]
     """Who gets the total from it."""
+    depositors: tuple[str, ...] = ()
+    """The feeders whose values come as deposits, since they add nothing to them."""
 
 
 class Exchange(NamedTuple):
@@ -29,6 +47,7 @@ class Exchange(NamedTuple):
     reduction: Reduction
     duties: tuple[Duty, ...]
     contribution: Contribute | None
+    """A contributor that adds nothing up begins to receive before it has one."""
     members: dict[str, Member]
     peers: dict[str, Member]
     """Those that it sends to or hears from."""
@@ -38,3 +57,49 @@ class Exchange(NamedTuple):
     """The step on which the gradients were computed."""
     renewed: frozenset[str] = frozenset()
     """The peers to which it opens new streams."""
+    lift: int = 0
+    """The view's. The deposits' weights have yet to be lifted."""
+    is_awaiting: bool = False
+    """Its contribution is still to come."""
+
+    def is_same_sum(self, other: Exchange) -> bool:
+        return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)
+
+    def own_term(self, stripe: int) -> tuple[memoryview, float] | None:
+        """This member's values in a stripe, with their weight."""
+        own, (start, stop) = self.contribution, self.duties[stripe][:2]
+        if not (own and own.slots):
+            return (memoryview(own.payload)[start:stop], own.weight) if own else None
+        place, first = divmod(start, own.slots.offer_bytes)
+        if not (offer := own.offers[place]):
+            return None
+        return memoryview(offer.payload)[first:][: stop - start], lifted(offer.weight, self.lift)
+
+
+class Routes(NamedTuple):
+    """Where the stripes of a member's offers go."""
+
+    offer_bytes: int
+    stripe_bytes: int
+    owners: Mapping[Member, tuple[int, ...]]
+    """With the stripes that each takes, those with the most first."""
+    is_owner: bool
+
+
+class Dispatch(NamedTuple):
+    """What the owners are to hold of one member's deposits. The driver looks after each poll."""
+
+    run: bytes
+    me: Member
+    routes: Routes
+    deposits: tuple[Deposit, ...]
+    """In the order in which they are needed."""
+    round: int = -1
+    drawn: tuple[int, ...] = ()
+    """These two are as `Manifest` has them. They are left out while the owners can tell."""
+
+    def is_same(self, other: Dispatch | None) -> bool:
+        """Without comparing any payload."""
+        if not other or self._replace(deposits=()) != other._replace(deposits=()):
+            return False
+        return [each.ticket for each in self.deposits] == [each.ticket for each in other.deposits]

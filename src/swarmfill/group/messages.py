@@ -9,7 +9,16 @@ from typing import Annotated
 import msgspec
 
 from swarmfill.group.allreduce.holdouts import Hop
-from swarmfill.group.events import Cause, Dissent, Flaw, Handover, Parting, RootReport
+from swarmfill.group.events import (
+    MAX_DEPOSITS,
+    Cause,
+    Dissent,
+    Flaw,
+    Handover,
+    Parting,
+    RootReport,
+    Slots,
+)
 from swarmfill.group.link_times import MAX_REPORTED
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
 from swarmfill.group.tree import MAX_TREES
@@ -24,6 +33,10 @@ MAX_LISTED = 512
 MAX_NAMED_LEARNERS = 256
 """The most learners that one heartbeat names."""
 MAX_DIGESTS = 4
+MAX_STRIPES = 2048
+"""Of one gradient or offer."""
+MAX_CRATES = 32 * MAX_DEPOSITS
+"""A deposit needs a further one whenever an owner gains some of its stripes."""
 TOKEN_BYTES = 16
 ANY_BYTES = 1 << 62
 Attempt = tuple[Count, Ballot, Count]
@@ -86,8 +99,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """With none, every member deals them alike from the shares."""
     unfit: bytes = b""
     """The ranks that own nothing because their links have held up a sum."""
-    continues: Attempt | None = None
-    """The last step's attempt. Sums that were started early beside it go on under this plan."""
+    offer_bytes: Count = 0
+    """If the gradients are drawn from deposits, the length of each offer."""
     rates: bytes = b""
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
     remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)] = ()
@@ -105,13 +118,9 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
         return bytes(min(round(6 * math.log2(max(rates.get(name, 0), 1))), 255) for name in slots)
 
     @property
-    def route(self) -> StripePlan:
-        """What the streams know its sum by. An early start has it before the plan is made."""
-        if self.continues is None:
-            return self
-        return msgspec.structs.replace(
-            self, round=0, attempt=self.continues, unfit=b"", rates=b"", renewed=b"", unawaited=b""
-        )
+    def is_hopeful(self) -> bool:
+        """Its owners add the deposits of members that have yet to commit."""
+        return bool(self.offer_bytes) and not self.attempt[2]
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -302,8 +311,7 @@ class Timing(msgspec.Struct, frozen=True, array_like=True):
     period_s: Seconds = 0.0
     must_count: bool = False
     """Its trainer has asked for `Patience`, so a slow link is no reason to leave it out."""
-    is_revised: bool = False
-    """Its gradient is not the one that it gave early, so a sum that began before now is void."""
+    slots: Slots | None = None
 
 
 class Part(Message, frozen=True):
@@ -519,11 +527,43 @@ class Warm(Message, frozen=True):
 
 
 class Shipping(Message, frozen=True):
-    """Between drivers: the sender's stripes of this `route` come on the streams of this key."""
+    """Between drivers: the sender's stripes of this plan come on the streams of this key."""
 
     plan: StripePlan
     key: Annotated[bytes, msgspec.Meta(max_length=64)]
     sink: Serial
+
+
+class Crate(msgspec.Struct, frozen=True, array_like=True):
+    """Some stripes of one deposit, which go to one owner."""
+
+    sink: Serial
+    ticket: Count
+    weight: Annotated[float, msgspec.Meta(gt=0, le=1e30)]
+    offer_bytes: Count
+    stripe_bytes: Annotated[int, msgspec.Meta(ge=1, lt=1 << 32)]
+    stripes: Annotated[tuple[Count, ...], msgspec.Meta(min_length=1, max_length=MAX_STRIPES)]
+
+    @property
+    def spans(self) -> list[tuple[int, int]]:
+        """Where each stripe starts and stops in its offer."""
+        size = self.stripe_bytes
+        return [(n * size, min((n + 1) * size, self.offer_bytes)) for n in self.stripes]
+
+
+class Manifest(Message, frozen=True):
+    """Between drivers: all that the receiver is to keep of the sender's deposits."""
+
+    key: Annotated[bytes, msgspec.Meta(max_length=64)]
+    """Of the streams that the crates come on."""
+    serial: Count
+    """A later one with the same key replaces it."""
+    crates: Annotated[tuple[Crate, ...], msgspec.Meta(max_length=MAX_CRATES)]
+    sure: Annotated[dict[Count, Count], msgspec.Meta(max_length=MAX_DEPOSITS)]
+    """By slot, the tickets that may be added before the sender has committed."""
+    round: int = -1
+    drawn: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_DEPOSITS)] = ()
+    """The ticket of each offer that it has committed in that round, or 0 for an empty slot."""
 
 
 class CallBack(Message, frozen=True):
@@ -551,6 +591,7 @@ Body = (
     | Moved
     | Probing
     | Shipping
+    | Manifest
     | CallBack
     | Fingerprints
 )

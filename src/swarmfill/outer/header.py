@@ -57,8 +57,6 @@ class Header(NamedTuple):
     """The last step of the schedule at which its trainer had a batch."""
     idle_steps: int = 0
     """See `OuterState.idle_steps`."""
-    wanted_syncs: int = 0
-    """How many syncs it wants in the step after the next, if offers are given early."""
     rests: bool = False
     """The sampler had no batch for its trainer's last commit."""
     recipe: Recipe | None = None

@@ -96,7 +96,7 @@ class Offers(Generic[T]):
         self._name, self._synced, self._quantize = name, synced, quantize
         self._schedule, self._history, self._dealt = schedule, history, synced.dealer is not None
         self.are_plain = True
-        """No offer has been clipped, muted or held back since this was last set."""
+        """No offer has been clipped, muted, discounted or held back since this was last set."""
 
     def forecast(self, sync: int, staged: Staged[T]) -> tuple[Rows | None, float]:
         """The rows and weight that `make` will give if the offers stay plain."""
@@ -119,7 +119,8 @@ class Offers(Generic[T]):
         if offer.size and (deferred or (held and self._dealt)):
             return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
-        weight = self._weight(work) * memory.discount(self._name, claim.life)
+        self.are_plain &= (discount := memory.discount(self._name, claim.life)) == 1
+        weight = self._weight(work) * discount
         return Entry(weight, staged.reached, offer.still, claim, tokens=work.weight), offer.rows
 
     def owed(self, work: Work) -> float:
@@ -144,7 +145,7 @@ class Offers(Generic[T]):
             synced.clip(offer.rows, limit)
             staged.clipped_to = limit
         muted = held or name in buffers.outliers(synced.buffers, synced.windows.at(offer.sync))
-        self.are_plain &= not muted
+        self.are_plain &= not (muted or staged.clipped_to)
         moves = np.zeros_like(staged.moves) if muted else staged.moves
         buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)
         largest = float(np.abs(staged.moves).max(initial=0))

@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -26,7 +25,6 @@ _LARGEST = float(np.finfo(np.float32).max) / MAX_MEMBERS
 """Weighted values below this cannot overflow, however many members add them up."""
 _COPIES = 5
 """The gradient's, two updates, one for a plan that fails, and one that a learner needs."""
-_tickets = itertools.count(1)
 Take = Callable[[int], memoryview]
 """Gives memory that the sidecar can read."""
 
@@ -99,17 +97,28 @@ def contribution(
     if not 0 <= peak < np.inf:
         raise ValueError(f"A gradient's peak must be finite and not negative, not {peak}.")
     if isinstance(gradient, events.Contribute):
-        return msgspec.structs.replace(gradient, step=step, note=note, is_early=False)
+        return msgspec.structs.replace(gradient, step=step, note=note)
     bare = _without_note(gradient, weight, step, reduction, float(peak), take)
     return msgspec.structs.replace(bare, note=note)
 
 
-def early(
-    gradient: Any, weight: float, step: int, reduction: events.Reduction, take: Take
-) -> events.Contribute:
-    """One that is given ahead of its commit."""
-    bare = _without_note(gradient, weight, step, reduction, 0.0, take)
-    return msgspec.structs.replace(bare, is_early=True, ticket=next(_tickets))
+def deposit(
+    slot: int, offer: Any, weight: float, reduction: events.Reduction, take: Take
+) -> tuple[events.Deposit, float]:
+    """With its peak. One that is not finite has no payload."""
+    bare = _without_note(offer, weight, 0, reduction, 0.0, take)
+    peak = np.inf if bare.flaw else bare.peak
+    return events.Deposit(slot, bare.weight, bare.payload, digest=bare.digest), peak
+
+
+def drawn(slots: events.Slots, offers: Sequence[tuple[float, float]]) -> events.Contribute:
+    """The gradient that is drawn from deposits with these weights and peaks."""
+    if not offers:
+        return events.Contribute(0, 1.0, b"", events.Flaw.DECLARED, slots=slots)
+    weight = max(weight for weight, _ in offers)
+    if not (peak := max(each * peak / weight for each, peak in offers)) < np.inf:
+        return events.Contribute(0, weight, b"", events.Flaw.NONFINITE, slots.size_bytes)
+    return events.Contribute(0, weight, b"", peak=peak, slots=slots)
 
 
 def _without_note(

@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
-from typing import Any
 
 import msgspec
 
@@ -17,7 +16,6 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.errors import WorkerClosed
 from swarmfill.group import events
 from swarmfill.net.credentials import Credentials
-from swarmfill.updates import gradients
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.meter import TrainingMeter
@@ -66,21 +64,18 @@ class Controls:
         if not self._engine.closed:
             self._engine.sidecar.tell(events.Patience(seconds))
 
-    def give_early(
-        self, step: int, gradient: Any, weight: float, period_s: float
-    ) -> events.Contribute | None:
-        """Sends the gradient for `step` ahead of its commit. Safe from any thread.
+    def take_memory(self, size_bytes: int) -> memoryview:
+        """For a deposit, which then reaches the sidecar with no further copy."""
+        return self._engine.sidecar.take(size_bytes)
 
-        The sum starts at once. That commit must pass the returned value as its gradient, or the
-        group sums the step again.
-        """
-        standing, sidecar = self._engine.life.standing, self._engine.sidecar
-        if not standing or self._engine.closed:
-            return None
-        given = gradients.early(gradient, weight, step, standing.reduction, sidecar.take)
-        if given.payload:
-            sidecar.tell(gradients.timed(given, standing.reduction, None, period_s))
-        return given
+    def deposit(self, deposit: events.Deposit) -> None:
+        """Fills or empties a slot, for a later commit to draw on. Safe from any thread."""
+        if not self._engine.closed:
+            self._engine.sidecar.tell(deposit)
+
+    def watch_deposits(self, on_shipped: Callable[[events.Shipped], None]) -> None:
+        """It is called on the thread that reads the sidecar's news, and must not wait."""
+        self._engine.sidecar.on_shipped = on_shipped
 
     def tell_trainers(self, trainers: pipe.Trainers) -> None:
         """Reports the trainers' progress for `status`.

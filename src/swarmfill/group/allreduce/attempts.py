@@ -5,8 +5,9 @@ heartbeats, usually before any gradient is ready, and the driver moves the value
 its gradient until the step is decided, so a plan that fails, or that the selection does not bear
 out, is replaced.
 
-A trainer may give its next gradient early. That sum then starts on the present plan's routes, and
-keeps the links busy while the step is decided and applied. See journal/two-sums-in-flight.md.
+A member whose link is slow follows a plan to its end, even once its step has been decided without
+waiting for it. The owners keep the later totals queued meanwhile.
+See journal/offers-travel-once.md.
 """
 
 from __future__ import annotations
@@ -15,19 +16,17 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context, Summed
-from swarmfill.group.events import Contribute
-from swarmfill.group.exchange import Exchange
+from swarmfill.group.events import MAX_DEPOSITS, Contribute
+from swarmfill.group.exchange import Exchange, is_kept
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.messages import StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
-"""After a proposal, how long stripes may stand still, and how long they may take in all."""
+"""After a proposal, how long stripes may stand still, and take beyond what their link needs."""
 
 _BRISK_S = 0.3
 
@@ -62,7 +61,7 @@ class Attempts:
         self.holders = 0
         """The ranks that hold the total of this plan."""
         self.receivers = self._below = 0
-        self._awaits_gradient = self._has_entered = False
+        self._awaits_gradient = self._holds_another = False
         self.slack_s: float | None = None
         self._followed_at = self._started_at = self._moved_at = 0.0
         self._offered_at = math.inf
@@ -85,8 +84,7 @@ class Attempts:
     @property
     def awaits_trainer(self) -> bool:
         """The plan counts on a gradient that this worker's trainer has yet to commit."""
-        is_early = bool(self.exchange and self.exchange.contribution) and not self._has_entered
-        return self._awaits_gradient or is_early
+        return self._awaits_gradient
 
     def leaves_out(self, name: str) -> bool:
         """The leader has stopped waiting for this member, so nobody else should."""
@@ -96,15 +94,29 @@ class Attempts:
     def offered(self) -> None:
         """The round's update has been proposed, and this worker does not hold it."""
         self._offered_at = min(self._offered_at, self._context.clock.now)
+        self._holds_another |= self.headway.summed is not None
+
+    @property
+    def is_receiving(self) -> bool:
+        """Whether the stripes should bring the total sooner than a copy of it would come."""
+        context, headway = self._context, self.headway
+        if not self.exchange or self._holds_another or self._is_overtaken():
+            return False
+        copy_s = 2 * headway.link_s[1] or math.inf
+        tail_at = max(self._offered_at, self._started_at) + _TAIL_S + copy_s
+        until = min(self._moved_at + _STILL_S, tail_at)
+        return bool(headway.summed) or context.clock.now < until + context.clock.allowance_s
 
     @property
     def finishing(self) -> bool:
-        """Whether the last stripes should arrive sooner than a copy of the proposed update."""
-        clock = self._context.clock
-        if not self.exchange or self.headway.summed or self._offered_at > clock.now:
-            return False
-        until = min(self._moved_at + _STILL_S, self._offered_at + _TAIL_S)
-        return clock.now < until + clock.allowance_s
+        """It has yet to hold the total, and asks for no copy."""
+        return not self.headway.summed and self.is_receiving
+
+    def _is_overtaken(self) -> bool:
+        """The group has gone so far ahead that the owners have let this total go."""
+        context, view = self._context, self._context.view
+        ahead = (p.state for p in context.peers.table.values() if p.state.step > view.step + 1)
+        return any(not is_kept(s.step - view.step, s.made_bytes - view.made_bytes) for s in ahead)
 
     def check(self, plan: StripePlan) -> None:
         """Raises `ProtocolError` unless a plan of this round can be followed."""
@@ -117,26 +129,26 @@ class Attempts:
         nested = contributors and not contributors & ~receivers and plan.leader in layout.homes
         nested = nested and (not any(plan.shares) or layout.loses_nothing)
         nested = nested and max(len(plan.shares), len(plan.rates)) <= len(view.slots)
-        if not nested or not view.is_striped(plan.length) or plan.length % view.unit_bytes:
+        offers, rest = divmod(plan.length, plan.offer_bytes or plan.length or 1)
+        is_cut = not (rest or plan.length % view.unit_bytes or plan.offer_bytes % view.unit_bytes)
+        if not (nested and is_cut and offers <= MAX_DEPOSITS and view.is_striped(plan.length)):
             raise ProtocolError("a plan's members or length are impossible")
 
     def poll(self, contribution: Contribute | None) -> None:
         """`contribution` is the one that this worker has entered."""
-        self._drop_outdated()
-        self._has_entered = contribution is not None
+        context = self._context
         if contribution and contribution.period_s:
             self.slack_s = contribution.slack_s
-        for peer in self._context.peers.table.values():
-            plan = peer.state.plan
-            if plan and self._is_newer(plan) and self._context.is_member(peer):
+        told = (p.state.plan for p in context.peers.table.values() if context.is_member(p))
+        for plan in (*told, context.plans.get(self._round)):
+            if plan and self._is_newer(plan):
                 try:
                     self.check(plan)
                 except ProtocolError:
                     continue
                 self.follow(plan, contribution)
-        if self.plan and self._awaits_gradient and (contribution or self._early_gradient()):
-            self.follow(self.plan, contribution)
-        self._start_next_early()
+        if self.plan and self._awaits_gradient and contribution:
+            self._enter(self.plan, contribution)
         if self.plan:
             for tally in self.tallies(self._context.peers.table.values()):
                 self.holders |= int.from_bytes(tally.holders, "little") & self.receivers
@@ -146,26 +158,37 @@ class Attempts:
         self._followed_at = self._followed_at if plan is self.plan else context.clock.now
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
         self._started_at = self._moved_at = context.clock.now
-        context.early_exchange = None
-        contribution = contribution or self._early_gradient()
+        self._holds_another = False
         if plan.cells and any(plan.shares):
             context.last_plan = plan, view.slots
         self.receivers = int.from_bytes(plan.receivers, "little")
         mask = context.topology.mask(me) if context.ranked else 0
         self._below = self.receivers & context.topology.subtree_mask(me) if mask else 0
-        contributes = bool(mask & int.from_bytes(plan.contributors, "little"))
-        self._awaits_gradient = contributes and contribution is None
-        if not contributes:
-            contribution = None
-        elif contribution is None or len(contribution.payload) != plan.length:
-            return
+        self._awaits_gradient = bool(mask & int.from_bytes(plan.contributors, "little"))
+        if mask & self.receivers and plan.offer_bytes:
+            context.routes = stripes.routes(view, plan, me)
+        if self._awaits_gradient and contribution:
+            self._enter(plan, contribution)
+        elif self._awaits_gradient:
+            if plan.offer_bytes and me not in stripes.owners(view, plan):
+                self.exchange = self._exchange_for(plan, None)
         # One that came back under its name, with no rank, must not stand in for its past self.
-        if mask & self.receivers or (me in plan.guests and not mask):
+        elif mask & self.receivers or (me in plan.guests and not mask):
+            self.exchange = self._exchange_for(plan, None)
+
+    def _enter(self, plan: StripePlan, contribution: Contribute) -> None:
+        offer_bytes = contribution.slots.offer_bytes if contribution.slots else 0
+        self._awaits_gradient = False
+        if not self.exchange:
+            self._started_at = self._moved_at = self._context.clock.now
+        if (contribution.size_bytes, offer_bytes) == (plan.length, plan.offer_bytes):
             self.exchange = self._exchange_for(plan, contribution)
+        else:
+            self.exchange = None
 
     def _exchange_for(self, plan: StripePlan, contribution: Contribute | None) -> Exchange:
         view, me = self._context.view, self._context.me
-        duties = stripes.duties(view, plan, me.name)
+        duties = self.exchange.duties if self.exchange else stripes.duties(view, plan, me.name)
         names = {name for duty in duties for name in (duty.parent, *duty.followers)}
         peers = {name: member for name, member in view.members.items() if name in names}
         owners = frozenset(stripes.owners(view, plan))
@@ -173,32 +196,14 @@ class Attempts:
         return Exchange(
             *(view.run, plan, view.reduction, duties, contribution, view.members, peers, me),
             owners,
-            contribution.step if contribution else view.step,
+            view.step,
             frozenset(view.members if me.name in renewed else renewed),
+            view.lift,
+            self._awaits_gradient,
         )
 
-    def _early_gradient(self, steps_ahead: int = 0) -> Contribute | None:
-        view = self._context.view
-        return None if view.lift else self._context.early_gradients.get(view.step + steps_ahead)
-
-    def _start_next_early(self) -> None:
-        context, present = self._context, self.exchange
-        if context.early_exchange or not (present and present.contribution):
-            return
-        if (early := self._early_gradient(1)) and context.view.is_striped(len(early.payload)):
-            last, length = present.plan, len(early.payload)
-            plan = replace(last, length=length, continues=last.attempt, fresh=False, renewed=b"")
-            context.early_exchange = self._exchange_for(plan, early)
-
-    def _drop_outdated(self) -> None:
-        context, step = self._context, self._context.view.step
-        for each in [each for each in context.early_gradients if each not in (step, step + 1)]:
-            dropped = context.early_gradients.pop(each)
-            if context.early_exchange and context.early_exchange.contribution is dropped:
-                context.early_exchange = None
-
     def advanced(self, exchange: Exchange, headway: Headway) -> None:
-        if exchange is self.exchange:
+        if self.exchange and exchange.is_same_sum(self.exchange):
             if headway.moved_bytes != self.headway.moved_bytes:
                 self._moved_at = self._context.clock.now
             context, self.headway = self._context, headway

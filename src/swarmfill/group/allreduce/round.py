@@ -13,12 +13,14 @@ from collections.abc import Iterable
 import msgspec
 
 from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
 from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.sums import Sum, peak_of
 from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.context import Context
-from swarmfill.group.events import Contribute, Reduction
+from swarmfill.group.events import Contribute, Flaw, Reduction
+from swarmfill.group.exchange import HEAVIEST, lifted
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload, digest
 from swarmfill.group.members.stragglers import TrainerWatch
@@ -30,8 +32,6 @@ A newcomer, or one that gives no values, may have skipped an evaluation that the
 _PACED_WAIT_S, _PACED_STEPS = 2.0, 3
 """The same if a seasoned member has computed its gradient."""
 _ELECTION_S = 1.5
-_HEAVIEST = 2.0**24
-"""The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
 _LEAST_EXACT = 2.0**-80
 """Below this peak, a sum's small values come near the end of float32's range."""
 _ROUNDING, _TRIFLE = 2.0, 1e-30
@@ -63,11 +63,6 @@ class Collection:
     @property
     def peak(self) -> float:
         return max((each.peak for each in self.remarks.values()), default=0.0)
-
-    @property
-    def is_revised(self) -> bool:
-        """Some member has taken back the gradient that it gave early."""
-        return any(timing.is_revised for each in self._sums for timing in each.timings.values())
 
     def weight(self, kind: Kind) -> float:
         if kind not in self._weights:
@@ -132,6 +127,19 @@ class Round:
         return [
             slots[rank] for rank, each in timings.items() if each.must_count and rank < len(slots)
         ]
+
+    def offer_bytes(self, ranks: int) -> int:
+        """For the leader: as `StripePlan` has it, by what most of these ranks have committed."""
+        timings = self.collection.total().timings
+        said = (timings.get(rank, Timing()).slots for rank in bits.ranks(ranks))
+        return statistics.median_high([slots.offer_bytes if slots else 0 for slots in said] or [0])
+
+    def passers(self, length: int) -> int:
+        """For the leader: the ranks whose slots are all empty. They keep their part in the sum."""
+        total = self.collection.total()
+        declared = sum(ranks for kind, ranks in total.kinds().items() if kind.flaw is Flaw.DECLARED)
+        said = ((rank, each.slots) for rank, each in total.timings.items())
+        return declared & sum(1 << rank for rank, s in said if s and s.size_bytes == length)
 
     def receive(self, name: str, part: Part, payload: Payload) -> None:
         view, topology = self._context.view, self._context.topology
@@ -198,9 +206,9 @@ class Round:
         if not kind or view.reduction == "gather":
             return None
         weight = self.collection.weight(kind)
-        if view.lift and weight >= _HEAVIEST:
+        if view.lift and weight >= HEAVIEST:
             return 0
-        underflows = weight < 1 / _HEAVIEST and 0 < weight * self.collection.peak < _LEAST_EXACT
+        underflows = weight < 1 / HEAVIEST and 0 < weight * self.collection.peak < _LEAST_EXACT
         return view.lift - math.frexp(weight)[1] if underflows else None
 
     def receipt(self, name: str) -> Receipt:
@@ -256,19 +264,17 @@ class Round:
             return
         if self._recalled and not contribution.root:
             return  # The audit was called after it was given, so the trainer gives it again.
-        if lift := context.view.lift:  # A weight that reaches the limit has the round begun again.
-            weight = min(math.ldexp(contribution.weight, lift), _HEAVIEST)
+        if lift := context.view.lift:
+            weight = lifted(contribution.weight, lift)
             contribution = msgspec.structs.replace(contribution, weight=weight)
         self.entered, rank = True, context.topology.rank[context.me.name]
         own = Sum.of(context.view.reduction, rank, contribution, context.view.least_striped_bytes)
         is_seasoned = context.view.ranked[context.me.name] <= context.view.step
-        self._is_pacemaker = is_seasoned and bool(contribution.payload)
-        early = context.early_gradients.get(contribution.step, contribution)
-        is_revised = (early.ticket, early.weight) != (contribution.ticket, contribution.weight)
-        if (must_count := bool(self._trainer.patience_s)) or is_revised:
-            requests = contribution.next_length, contribution.period_s
-            own.timings[rank] = Timing(*requests, must_count, is_revised)
-        if context.view.is_striped(len(contribution.payload)):
+        self._is_pacemaker = is_seasoned and bool(contribution.size_bytes) and not contribution.flaw
+        if self._trainer.patience_s:
+            timing = own.timings.get(rank, Timing())
+            own.timings[rank] = msgspec.structs.replace(timing, must_count=True)
+        if context.view.is_striped(contribution.size_bytes):
             self.contribution = contribution
         remarks = {rank: Remark(contribution.peak, contribution.lineage, contribution.parts)}
         if self._sealed:

@@ -15,14 +15,16 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import cells
 from swarmfill.group.allreduce.cells import Cell
 from swarmfill.group.allreduce.holdouts import Hop, Lack
-from swarmfill.group.exchange import Duty
+from swarmfill.group.exchange import Duty, Routes
 from swarmfill.group.log.records import View
-from swarmfill.group.messages import CellPlan, StripePlan
+from swarmfill.group.messages import MAX_STRIPES, CellPlan, StripePlan
 
 FEW = 4
 """So many members of a region may leave their sums to others, even in another region."""
@@ -33,7 +35,6 @@ turn.
 """
 _LEAST_STRIPE_BYTES, _STRIPE_BYTES = 64 << 10, 2 << 20
 """A stripe is passed on once it is whole, so a larger one would wait longer at each hop."""
-_MOST_STRIPES = 2048
 _EVEN_SHARE, _LEAST_SHARE = 16, 4
 """A smaller share is not worth the far edges that an owner needs."""
 _ALIKE = 0.7, 2.0
@@ -52,6 +53,21 @@ class Awaited(NamedTuple):
     totals: tuple[str, ...] = ()
     still: tuple[str, ...] = ()
     """Those of them from which no byte has come for `STILL_S`."""
+
+
+class Arrivals:
+    """Finds the senders that stand still."""
+
+    def __init__(self) -> None:
+        self._last: dict[str, tuple[float, float]] = {}
+
+    def look(self, awaited: Awaited, counts: Mapping[str, float], now: float) -> Awaited:
+        """Each sender's count changes while anything comes from it."""
+        names = dict.fromkeys((*awaited.terms, *awaited.totals))
+        for name in names:
+            if self._last.get(name, (-1,))[0] != (count := counts.get(name, 0)):
+                self._last[name] = count, now
+        return awaited._replace(still=tuple(n for n in names if now - self._last[n][1] > STILL_S))
 
 
 class StripeLayout(NamedTuple):
@@ -140,13 +156,30 @@ def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) 
 
 
 def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
-    """For one of the plan's receivers or guests."""
-    found = layout(view, plan)
+    """For one of the plan's receivers or guests. All the offers of a gradient are cut alike."""
+    found, length = layout(view, plan), plan.offer_bytes or plan.length
     ways = max(len(found.cells), *(len(cell.seats) for cell in found.cells))
-    size = min(plan.length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
-    size = max(size, min(_LEAST_STRIPE_BYTES, plan.length // 4), 2 * plan.length // _MOST_STRIPES)
+    size = min(length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
+    size = max(size, min(_LEAST_STRIPE_BYTES, length // 4), 2 * length // MAX_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
-    return _duties(found.cells, found.roots, found.contributors, plan.length, size, me)
+    roles = found.cells, found.roots, found.contributors
+    own = _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
+    return own + tuple(
+        Duty(start + duty.start, start + duty.stop, *duty[2:])
+        for start in range(length, plan.length, length)
+        for duty in own
+    )
+
+
+def routes(view: View, plan: StripePlan, me: str) -> Routes:
+    """A member deposits the stripes to which it adds nothing."""
+    own, taken = duties(view, replace(plan, length=plan.offer_bytes), me), dict[str, list[int]]()
+    for stripe, duty in enumerate(own):
+        if duty.parent in view.members and not duty.feeders:
+            taken.setdefault(duty.parent, []).append(stripe)
+    most_first = sorted(taken, key=lambda name: -len(taken[name]))
+    found = {view.members[name]: tuple(taken[name]) for name in most_first}
+    return Routes(plan.offer_bytes, own[0].stop, found, me in owners(view, plan))
 
 
 def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
@@ -214,6 +247,7 @@ def _duties(
     length: int,
     size: int,
     me: str,
+    is_deposited: bool,
 ) -> tuple[Duty, ...]:
     home = next(cell for cell in every_cell if me in cell.seats or me in cell.others)
     cell_peers = tuple(name for name in home.members if name != me)
@@ -221,11 +255,13 @@ def _duties(
     regions: dict[str, list[Cell]] = {}
     for cell in every_cell:
         regions.setdefault(cell.region, []).append(cell)
+    givers = {cell: contributors.intersection(cell.members) for cell in every_cell}
     found = []
     for number, start in enumerate(range(0, length, size)):
         place, root_turn, head_turn = ((0.5 + number * each) % 1 for each in _SCATTER)
         parent: str | None = home.owner(place)
         followers: tuple[str, ...] = ()
+        adders: set[str] = set()
         if parent == me:
             root = roots[bisect.bisect(bounds, root_turn * bounds[-1])]
             heads = {region: own[int(head_turn * len(own))] for region, own in regions.items()}
@@ -235,8 +271,14 @@ def _duties(
             below = [*heads.values()] if home is root else []
             below += regions[home.region] if heads[home.region] is home else ()
             followers = (*(cell.owner(place) for cell in below if cell is not home), *cell_peers)
+            for cell in (each for each in below if each is not home and is_deposited):
+                owner, is_head = cell.owner(place), heads[cell.region] is cell
+                lower = (c.owner(place) for c in regions[cell.region] if is_head and c is not cell)
+                if not (givers[cell] <= {owner} and contributors.isdisjoint(lower)):
+                    adders.add(owner)
         feeders = tuple(name for name in followers if name in contributors)
-        found.append(Duty(start, min(start + size, length), parent, feeders, followers))
+        depositors = tuple(name for name in feeders if is_deposited and name not in adders)
+        found.append(Duty(start, min(start + size, length), parent, feeders, followers, depositors))
     return tuple(found)
 
 
@@ -251,7 +293,8 @@ class Circuit:
     """What one member sends and adds next. A stripe of its update holds a sum, then the total."""
 
     def __init__(self, duties: Sequence[Duty], contributes: bool, in_place: bool = False) -> None:
-        """With `in_place`, what a feeder sends is added as it lands."""
+        """It `contributes` if its values have yet to travel. With `in_place`, what a feeder sends
+        is added as it lands."""
         self._duties, self._in_place = duties, in_place
         self._awaited = [{*duty.feeders} for duty in duties]
         self._whole = [False] * len(duties)

@@ -82,9 +82,9 @@ class Sum:
         total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
         total.applied = contribution.applied << rank
         total.notes = {rank: contribution.note} if contribution.note else {}
-        timing = Timing(contribution.next_length, contribution.period_s)
+        timing = Timing(contribution.next_length, contribution.period_s, slots=contribution.slots)
         total.timings = {} if timing == Timing() else {rank: timing}
-        striped = total._mean and len(payload) >= striped_bytes
+        striped = total._mean and contribution.size_bytes >= striped_bytes
         piece: Payload = b"" if striped else payload
         is_added = total._mean and not (striped or flaw)
         hashed = (contribution.digest or digest(piece)) if is_added else b""
@@ -92,7 +92,7 @@ class Sum:
             trial = digest(_scaled(payload, contribution.weight))
             hashed = trial if digest(payload) == hashed else b""
             piece = _scaled(payload, contribution.weight)
-        length = contribution.length if flaw else len(payload)
+        length = contribution.length if flaw else contribution.size_bytes
         kind = Kind(contribution.root, length if total._mean else 0, flaw)
         pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
         total._put(kind, _Lot(1 << rank, pieces, striped, hashed))

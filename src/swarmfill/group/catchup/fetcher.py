@@ -157,9 +157,13 @@ class Fetcher:
         """Each record that follows the view, with an update that matches its digest."""
         self.answer_held()
         while download := self._next():
+            update, payload = download.record.update, download.payload or b""
+            if update and (summed := self._context.summed) and summed.digest == update.digest:
+                del self._downloads[download.record.index]
+                yield download.record, summed.payload
+                continue
             if download.gaps or download.copies or download.asked:
                 return
-            update, payload = download.record.update, download.payload or b""
             if not payload or not update or records.digest(payload) == update.digest:
                 del self._downloads[download.record.index]
                 for start, (address, digest) in download.suspects.items():

@@ -147,11 +147,16 @@ class Follower:
             self._refusals.add(peer.address)
             self.source = None
 
-    def poll_as_member(self, view: View, upstream: str | None) -> None:
-        """What comes down the tree arrives before the heartbeat that announces it, or not at
-        all."""
+    def poll_as_member(self, view: View, upstream: str | None, has_update: bool = False) -> None:
+        """What comes down the tree arrives before the heartbeat that announces it, or not at all.
+
+        If it `has_update` from the stripes, or soon will, it asks for the records alone.
+        """
         context = self._context
-        self._stop_fetching()
+        if has_update:
+            self.suppliers, self.whole_bytes = [], 0
+        else:
+            self._stop_fetching()
         ahead = self.ahead_of(view.index)
         if not ahead:
             self.source, self._progress_at = None, context.clock.now

@@ -1,17 +1,20 @@
-"""Measures a member's link by the traffic of one sum. It errs on the quick side."""
+"""Measures a member's link by the traffic from the end of one sum to that of the next.
+
+It errs on the quick side.
+"""
 
 from __future__ import annotations
 
 import itertools
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from swarmfill.group.allreduce.cells import MAX_SEATS
 from swarmfill.group.io.step_streams import Inbound, Outbound
 from swarmfill.group.link_times import CRAWLING_S
 
-_SAMPLE_S = 0.05
+SAMPLE_S = 0.05
 _LONGEST_SAMPLE_S = 0.15
 """A longer one means that this process was held up, and not its link."""
 _LEAST_TIMED_BYTES = 512 << 10
@@ -30,41 +33,42 @@ class LinkMeter:
         self._down_bytes = self._full_samples = 0
         self._full_rates: deque[float] = deque(maxlen=_FALLEN_SAMPLES)
         self._sampled_at = time.monotonic()
-        self._delivered_bytes: int | None = None
-        self._received_bytes: dict[str, int] = {}
+        self._delivered_bytes: dict[bytes, int] | None = None
+        self._received_bytes: dict[bytes, int] = {}
+        """Both are by the streams' key."""
         self._counts_when_filled: tuple[int, int] | None = None
         """The bytes delivered and resent when the link was first seen to be full."""
         self._is_overflowing = False
 
-    def watch(self, sender: str, inbound: Inbound) -> None:
-        self._received_bytes[sender] = inbound.received_bytes
+    @property
+    def is_due(self) -> bool:
+        return time.monotonic() - self._sampled_at >= SAMPLE_S
 
     def sample(
         self,
-        outbound: Mapping[str, Outbound],
-        inbound: Mapping[str, Inbound],
-        is_last: bool,
+        fans: Sequence[Collection[Outbound]],
+        outbound: Collection[Outbound],
+        inbound: Iterable[Inbound],
     ) -> None:
-        """`outbound` begins with the edges that carry the most."""
-        now, earlier_bytes = time.monotonic(), self._delivered_bytes
-        if earlier_bytes is not None and not is_last and now - self._sampled_at < _SAMPLE_S:
+        """Each of the `fans` has streams that send at the same time, the busiest first."""
+        now, earlier = time.monotonic(), self._delivered_bytes
+        took_s, self._sampled_at = max(now - self._sampled_at, SAMPLE_S), now
+        before = self._received_bytes
+        self._delivered_bytes = {each.key: each.delivered_bytes for each in outbound}
+        self._received_bytes = {each.key: each.received_bytes for each in inbound}
+        if earlier is None:
             return
-        took_s, self._sampled_at = max(now - self._sampled_at, _SAMPLE_S), now
-        self._delivered_bytes = sum(each.delivered_bytes for each in outbound.values())
-        if earlier_bytes is None:
-            return
-        up_bytes, before = self._delivered_bytes - earlier_bytes, self._received_bytes
-        self._received_bytes = {name: each.received_bytes for name, each in inbound.items()}
-        down_bytes = sum(self._received_bytes.values()) - sum(before.values())
+        up_bytes = _growth(earlier, self._delivered_bytes)
+        down_bytes = _growth(before, self._received_bytes)
         self.rate = max(self.rate, int(up_bytes / took_s))
         self._up_rate = max(self._up_rate, up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
         # An owner's many edges to other cells carry little, and are idle even if its link is full.
-        busiest = [*itertools.islice(outbound.values(), MAX_SEATS)]
-        if up_bytes and 2 * sum(each.is_backlogged for each in busiest) > len(busiest):
-            resent_bytes = sum(each.resent_bytes for each in outbound.values())
-            self._note_resends(self._delivered_bytes, resent_bytes)
+        busiest = ([*itertools.islice(fan, MAX_SEATS)] for fan in fans)
+        if up_bytes and any(2 * sum(e.is_backlogged for e in fan) > len(fan) for fan in busiest):
+            resent_bytes = sum(each.resent_bytes for each in outbound)
+            self._note_resends(sum(self._delivered_bytes.values()), resent_bytes)
             self._full_samples += 1
             self._full_rates.append(up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         else:
@@ -93,3 +97,7 @@ class LinkMeter:
         down_s = size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0
         least_s = CRAWLING_S * (size_bytes < _LEAST_TIMED_BYTES)
         return up_s * (up_s >= least_s), down_s * (down_s >= least_s)
+
+
+def _growth(before: Mapping[bytes, int], after: Mapping[bytes, int]) -> int:
+    return sum(count - before.get(key, 0) for key, count in after.items())

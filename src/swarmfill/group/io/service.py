@@ -18,9 +18,11 @@ import msgspec
 
 from swarmfill import _native, shortage
 from swarmfill.descent import Descent
+from swarmfill.errors import ProtocolError
+from swarmfill.group.allreduce import depot
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
-from swarmfill.group.events import Command, Contribute, Notice, Stepped
+from swarmfill.group.events import Command, Contribute, Notice, Shipped, Stepped
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.call_backs import CallBacks
 from swarmfill.group.io.dialing import Dials, knock
@@ -38,6 +40,7 @@ from swarmfill.group.messages import (
     Heartbeat,
     Knock,
     Knocked,
+    Manifest,
     MembershipRequest,
     Moved,
     Probe,
@@ -165,8 +168,8 @@ class GroupService:
                 end.close()
 
     def submit(self, command: Command) -> None:
-        if isinstance(command, Contribute) and not command.is_early:
-            self._step_bytes += len(command.payload)
+        if isinstance(command, Contribute):
+            self._step_bytes += command.size_bytes
         self._tell(functools.partial(self._node.command, command))
 
     def take_over(self, dials: Dials) -> None:
@@ -305,12 +308,28 @@ class GroupService:
             return
         if isinstance(message.body, Shipping):
             self._stripes().notified(message.run, name, message.body, self._links.rtt_s(address))
+            plan, view = message.body.plan, self._node.view
+            if view and name in view.members and self._node.is_news(plan):
+                self._tell(lambda _: self._node.planned(message.run, plan))
+            return
+        if isinstance(message.body, Manifest):
+            self._take_manifest(address, name, message.run, message.body)
             return
         if isinstance(message.body, _BRIEF):
             self._turns.take(receive, received)
             return
         self._step_bytes += len(payload)
         self._work(receive, received)
+
+    def _take_manifest(self, address: str, name: str, run: bytes, manifest: Manifest) -> None:
+        """The sender tells it again, if this worker has yet to hear that it is a member."""
+        if (view := self._node.view) and view.run == run and name in view.members:
+            try:
+                depot.check(manifest, view.unit_bytes, shortage.memory_bytes())
+            except ProtocolError as error:
+                self._links.drop(address, error)
+            else:
+                self._stripes().listed(run, view.members[name], manifest)
 
     def on_disconnected(self, address: str, refused: bool) -> None:
         self._tell(lambda _: self._node.disconnected(address, refused))
@@ -333,9 +352,12 @@ class GroupService:
 
     # What the exchanger calls.
 
-    def announce(self, exchange: Exchange, address: str, shipping: Shipping) -> None:
+    def announce(self, run: bytes, address: str, news: Shipping | Manifest) -> None:
         incarnation = self._node.context.me.incarnation
-        self._links.send(address, Envelope(exchange.run, incarnation, shipping), b"")
+        self._links.send(address, Envelope(run, incarnation, news), b"")
+
+    def on_shipped(self, shipped: Shipped) -> None:
+        self._on_notice(shipped)
 
     def on_headway(self, exchange: Exchange, headway: Headway) -> None:
         self._tell(lambda _: self._node.advanced(exchange, headway))
@@ -416,8 +438,9 @@ class GroupService:
                 self.has_news.set()
                 self.has_entered.set()
                 self._on_notice(output)
-        if (exchange := self._node.exchange) or self._exchanger:
-            self._stripes().pursue(exchange, self._node.early_exchange)
+        exchange, dispatch = self._node.exchange, self._node.dispatch
+        if exchange or dispatch or self._exchanger:
+            self._stripes().pursue(exchange, dispatch)
 
     def _attest(self, asked: Examine, held: tuple[int, bytes] | None) -> None:
         self._tell(lambda _: seconds.answer(self._node.context, asked, held))

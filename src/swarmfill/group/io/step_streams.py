@@ -11,9 +11,12 @@ import contextlib
 import itertools
 import math
 import os
+import socket
 import struct
 import time
+from array import array
 from collections.abc import Collection
+from typing import NamedTuple
 
 from swarmfill import _native
 from swarmfill.bulk.streams import MAX_STREAMS, Counters
@@ -35,11 +38,44 @@ _REDIAL_S = 0.5
 _UNANSWERED_S = 1.0
 """Then the sender dials, in case it is the one that cannot be reached."""
 _REVERSE_STREAMS = 8
-_FILLER_SINK = 0
+_FILLER_SINK, _PADDING_BYTES = 0, 2048
 _LOST_S, _LOOK_S = 0.4, 0.15
 """A longer time between two looks does not count, since this process was held up."""
 _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
 """A block's label has a field for its step, in which a stripe carries its weight."""
+_FAR_S = 0.08
+_BURST, _HOP_S = 6, 0.03
+"""Far streams may send at so many times the needed rate, or one stripe in this time."""
+_FULL_LINK_PACE = 1.5
+"""Times the needed rate. It leaves room to catch up, and 2.5 overflows the queue again."""
+Span = tuple[_native.Memory, int, int]
+
+
+class Edge(NamedTuple):
+    """What one member sends to another in each sum."""
+
+    share: float
+    """Of an update."""
+    update_bytes: int
+    stripe_bytes: int
+    is_far: bool
+
+    def stream_count(self, needed_rate: float) -> int:
+        size_bytes, rtt_s = round(self.share * self.update_bytes), _FAR_S * self.is_far
+        return stream_count(size_bytes, self.update_bytes, rtt_s, needed_rate)
+
+    def most_rate(self, needed_rate: float, is_paced: bool) -> float:
+        """For its streams together, or 0 for no limit.
+
+        Far streams that are never full stay in BBR's startup, and would send each sum as one burst.
+        A full link is paced only while its member owns nothing, since an owner's share is dealt by
+        the rate that its link shows.
+        """
+        if is_paced:
+            return _FULL_LINK_PACE * needed_rate * self.share
+        if not (needed_rate and self.is_far and self.share):
+            return 0.0
+        return max(_BURST * needed_rate * self.share, self.stripe_bytes / _HOP_S)
 
 
 class Outbound:
@@ -53,7 +89,7 @@ class Outbound:
         self.sink = 0
         """The number under which the receiver expects the present sum or payload."""
         self.most_rate = 0.0
-        self._sinks = itertools.count(1)
+        self._begun_at = -math.inf
         self.used_at = self._dialed_at = time.monotonic()
         self._serials, self._unsent = itertools.count(), dict[int, tuple[int, int]]()
         """The sink and the size of each shipment."""
@@ -92,6 +128,16 @@ class Outbound:
         return bool(self._unsent)
 
     @property
+    def unsent_sinks(self) -> set[int]:
+        self._forget_sent()
+        return {sink for sink, _ in self._unsent.values()}
+
+    @property
+    def is_flying(self) -> bool:
+        """More than padding has yet to be acknowledged."""
+        return self._outlet.unacknowledged() > _PADDING_BYTES
+
+    @property
     def is_open(self) -> bool:
         return self._outlet.counters()[0] > 0
 
@@ -104,20 +150,18 @@ class Outbound:
         self._expected, self.used_at = count, time.monotonic()
         self.look()
 
-    def reserve(self) -> int:
-        """A sink for a sum that has yet to `begin`. Its stripes yield to those of earlier sinks."""
-        return next(self._sinks)
-
-    def begin(self, dials: int = 0, reserved: int = 0) -> None:
-        """It `dials` so many streams if it has none, and otherwise waits for the receiver's."""
+    def begin(self, dials: int = 0) -> int:
+        """Returns the next sink. It `dials` so many streams if it has none, and otherwise waits for
+        the receiver's."""
+        self._is_awaited, self.used_at = True, time.monotonic()
         if not dials:
             self._accept()
-        elif not self.is_open:
-            self._dialed_at = time.monotonic()
+        elif not self.is_open and self.used_at - self._begun_at > _REDIAL_S:
+            self._dialed_at = self._begun_at = self.used_at
             _dial(self._outlet, self._address, dials)
             self._outlet.steer(1 << 62, dials, 0.0)
-        self.sink = reserved or self.reserve()
-        self._is_awaited, self.used_at = True, time.monotonic()
+        self.sink += 1
+        return self.sink
 
     def ship(self, stripe: int, data: memoryview, weight: float, sink: int = 0) -> None:
         (label,) = _LABEL.unpack(_WEIGHT.pack(weight))
@@ -137,8 +181,7 @@ class Outbound:
         arrived_bytes, self._waiting_bytes = sent_bytes, 0
         if self._is_awaited:
             arrived_bytes -= (flying_bytes := self._outlet.unacknowledged())
-            queued = (size for sink, size in self._unsent.values() if sink <= self.sink)
-            self._waiting_bytes = flying_bytes + sum(queued)
+            self._waiting_bytes = flying_bytes + sum(size for _, size in self._unsent.values())
         is_still = self._waiting_bytes and arrived_bytes <= self._arrived_bytes
         self._still_s = self._still_s + min(now - self._looked_at, _LOOK_S) if is_still else 0.0
         self._arrived_bytes, self._looked_at = max(arrived_bytes, self._arrived_bytes), now
@@ -153,7 +196,7 @@ class Outbound:
         for serial, (sink, _) in self._unsent.items():
             if sink not in but:
                 self._outlet.recall(serial)
-        self._is_awaited, self.used_at = False, time.monotonic()
+        self._is_awaited, self.used_at = self._is_awaited and bool(but), time.monotonic()
         self.look()
 
     def pad(self) -> None:
@@ -214,10 +257,23 @@ class Inbound:
             self._dialed_at = now
             _dial(self._inlet, self._address, self._wanted - counters.threads)
 
-    def rest(self, but_latest: bool = False) -> None:
+    def forget(self, first_kept: int) -> None:
+        """The sinks with lower numbers await nothing."""
+        self.used_at = time.monotonic()
+        self._inlet.forget(first_kept)
+
+    def rest(self) -> None:
         """No sink awaits anything."""
-        self._resting, self.used_at = not but_latest, time.monotonic()
+        self._resting, self.used_at = True, time.monotonic()
         self._inlet.forget()
+
+
+def open_sink(number: int, spans: list[Span], bell: socket.socket) -> _native.Sink:
+    """One that takes a stripe into each span, and rings whenever one has landed."""
+    sink = _native.Sink(number, spans, array("I", bytes(4 * len(spans))))
+    sink.ring(bell.fileno())
+    sink.expect(0, len(spans), 1)
+    return sink
 
 
 def landed_in(sink: _native.Sink) -> list[tuple[int, float]]:

@@ -14,13 +14,14 @@ import msgspec
 from swarmfill.descent import Descent, continuing
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
+from swarmfill.group.allreduce import deposits
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
 from swarmfill.group.catchup.sender import feed_all, welcome
 from swarmfill.group.context import Context, Output
-from swarmfill.group.exchange import Exchange
+from swarmfill.group.exchange import KEPT_STEPS, Dispatch, Exchange
 from swarmfill.group.failure_detector import Peer, is_one_process
 from swarmfill.group.link_times import DOWN, UP
 from swarmfill.group.log import records
@@ -33,7 +34,7 @@ from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.members.vacancies import VacancyOrder
-from swarmfill.group.messages import Disconnect, Envelope, Motion, Moved
+from swarmfill.group.messages import Disconnect, Envelope, Motion, Moved, StripePlan
 from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Heartbeats
 from swarmfill.group.node.lifecycle import REQUEST_HOPS, Requester
@@ -123,9 +124,16 @@ class Node:
         return self.replica.round.attempts.exchange if self.replica and self.member else None
 
     @property
-    def early_exchange(self) -> Exchange | None:
-        """The next step's sum, which the driver works on beside `exchange`."""
-        return self.context.early_exchange if self.replica and self.member else None
+    def dispatch(self) -> Dispatch | None:
+        """The deposits that the driver is to bring to their owners. It looks after each poll."""
+        context = self.context
+        if not (self.replica and context.routes and context.ranked) or context.resting:
+            return None
+        round = self.replica.round
+        drawn = deposits.drawn(round.contribution, round.attempts.plan)
+        held = context.deposits.deposits(round.contribution)
+        number = round.number if drawn else -1
+        return Dispatch(context.run, context.me, context.routes, held, number, drawn)
 
     def addresses(self, own: bool = True) -> list[str]:
         """The other members that can be dialled: proven members first, and among them those of this
@@ -177,12 +185,12 @@ class Node:
                 self._follower.finish_pull()
             case events.Hold():
                 context.me, self._trains = msgspec.structs.replace(context.me, standby=True), False
-            case events.Contribute(is_early=True):
-                context.early_gradients.setdefault(command.step, command)
+            case events.Deposit():
+                context.deposits.put(command)
             case events.Contribute():
                 context.proven, context.lineage = command.proven, command.lineage
                 context.seal = command.step, command.root
-                self._contribute(self._with_new_roots(command))
+                self._contribute(context.deposits.draw(self._with_new_roots(command)))
             case events.RootReport():
                 context.proven, context.lineage = command.proven, command.lineage
                 context.root_report = self._with_new_roots(command)
@@ -277,6 +285,17 @@ class Node:
     def advanced(self, exchange: Exchange, headway: Headway) -> None:
         if self.replica:
             self.replica.round.attempts.advanced(exchange, headway)
+
+    def is_news(self, plan: StripePlan) -> bool:
+        context = self.context
+        known = context.plans.get(plan.round)
+        is_near = self.replica and 0 <= plan.round - context.view.round <= 2 * KEPT_STEPS
+        return bool(is_near) and (not known or known.attempt < plan.attempt)
+
+    def planned(self, run: bytes, plan: StripePlan) -> None:
+        """A member sends its stripes of this plan, which may be of a round that is yet to come."""
+        if self._is_ours(run) and self.is_news(plan):
+            self.context.plans[plan.round] = plan
 
     def heard(self, address: str, rtt_s: float, bulk: bool, now: float) -> None:
         """Bytes have arrived. A large update, which is `bulk`, may take longer than any timeout."""
@@ -453,12 +472,17 @@ class Node:
         self._follower.finish_pull()
 
     def _contribute(self, contribution: events.Contribute) -> None:
-        view, reason = self.view, None
+        view, reason, slots = self.view, None, contribution.slots
+        size_bytes = slots.offer_bytes if slots else len(contribution.payload)
         if not records.usable_weight(contribution.weight):
             reason = f"the weight is {contribution.weight}, and must be from 1e-30 to 1e30"
-        elif view and len(contribution.payload) % view.unit_bytes:
+        elif view and size_bytes % view.unit_bytes:
             units = "float32 values" if view.reduction == "mean" else "quantized rows"
-            reason = f"{len(contribution.payload):,} bytes are not a whole number of {units}"
+            reason = f"{size_bytes:,} bytes are not a whole number of {units}"
+        elif view and slots:
+            lengths = {len(each.payload) for each in contribution.offers if each}
+            if not (view.is_striped(size_bytes) and (contribution.flaw or lengths == {size_bytes})):
+                reason = f"its slots hold no offers of {size_bytes:,} bytes for a sum in stripes"
         if reason:
             self.context.outputs.append(events.Rejected(contribution.step, reason))
         elif contribution.run not in (None, self.context.run):
@@ -625,11 +649,14 @@ class Node:
         bridges.send(context, replica)
         self._requester.poll(replica, follower)
         view = context.view
-        if replica.round.attempts.finishing and context.ranked:
-            follower.stop()
+        upstream = replica.upstream()
+        source = upstream and view.members[upstream].address
+        if follower.fetcher.listed > view.index:
+            replica.round.attempts.offered()
+        if replica.round.attempts.is_receiving and (context.ranked or context.voter):
+            follower.poll_as_member(view, source, has_update=True)
         elif context.attached:
-            upstream = replica.upstream()
-            follower.poll_as_member(view, upstream and view.members[upstream].address)
+            follower.poll_as_member(view, source)
         elif leaving and not (context.member or self._requester.admitting):
             follower.stop()
             follower.fetcher.decline_held()

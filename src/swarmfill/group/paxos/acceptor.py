@@ -135,7 +135,7 @@ class LogReplica:
         while self._decide_one(leaving):
             pass
         if self.warmer.update_bytes is None and self._trainer.contribution:
-            self.warmer.update_bytes = len(self._trainer.contribution.payload)
+            self.warmer.update_bytes = self._trainer.contribution.size_bytes
         self.warmer.poll()
 
     def _decide_one(self, leaving: bool) -> bool:

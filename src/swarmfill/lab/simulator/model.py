@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import struct
-import zlib
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
@@ -11,7 +10,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from swarmfill.group.events import Contribute, Flaw, Reduction
+from swarmfill.group.events import Contribute, Deposit, Flaw, Reduction, Slots
 from swarmfill.transfer.division import COMMON
 
 Blocks = tuple[int, ...]
@@ -153,10 +152,21 @@ def state_of(root: bytes) -> Blocks:
     return struct.unpack(f"={len(root) // 8}Q", root)
 
 
-def early_contribution(serial: int, step: int) -> Contribute | None:
+def early_deposit(serial: int, step: int) -> Deposit:
+    """Some slots stay empty, and some get another offer than will be committed."""
     if (lot := (serial * 7 + step) % 23) < 3:
-        return None
-    return msgspec.structs.replace(contribution(serial + 3 * (lot == 3), step, ""), is_early=True)
+        return Deposit(step)
+    return deposit(contribution(serial + 3 * (lot == 3), step, ""))
+
+
+def deposit(given: Contribute) -> Deposit:
+    return Deposit(given.step, given.weight, given.payload)
+
+
+def drawn(given: Contribute) -> Contribute:
+    """The same gradient, from its `deposit`."""
+    slots = Slots(given.step, 1, len(given.payload))
+    return msgspec.structs.replace(given, payload=b"", slots=slots)
 
 
 def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Contribute:
@@ -166,4 +176,4 @@ def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Cont
         return Contribute(step, weight, b"", Flaw.NONFINITE, GRADIENT.size)
     values = GRADIENT.pack(1, serial % _LARGEST, step % _LARGEST, (serial * 31 + step * 17) % 101)
     payload = values[4:] if defect == "length" else values
-    return Contribute(step, weight, payload, peak=peak * _LARGEST, ticket=zlib.crc32(payload))
+    return Contribute(step, weight, payload, peak=peak * _LARGEST)

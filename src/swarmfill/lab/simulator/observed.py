@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping, Sequence, Sized
 from typing import Protocol
 
+from swarmfill.group.events import Deposit
 from swarmfill.group.node.machine import Node
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.network import Network
@@ -31,6 +32,7 @@ class Process(Holder, Protocol):
     life: Life
     seals: Seals
     standby: bool
+    deposits: dict[int, Deposit]
 
     # The faults that were played.
     defect: model.Defect

@@ -11,7 +11,7 @@ from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.catchup.learner import LARGE_BYTES
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.log.records import Member
-from swarmfill.group.messages import Disconnect, Examine, Knock, Send
+from swarmfill.group.messages import Disconnect, Examine, Knock, Send, StripePlan
 from swarmfill.group.node import status
 from swarmfill.group.node.machine import TICK_S, Node
 from swarmfill.lab.simulator.donor import Donor
@@ -50,6 +50,7 @@ class Sidecar:
             self.node.context.bulky_bytes = 1
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
+        self.on_shipped: Callable[[events.Shipped], None] = lambda _: None
         self.deciding_s = 0.0
         """Real processor time, for benchmarks. Nothing simulated depends on it."""
         self.lost_at = 0.0
@@ -105,6 +106,11 @@ class Sidecar:
         self.node.advanced(exchange, headway)
         self._poll_soon()
 
+    def on_plan(self, run: bytes, plan: StripePlan) -> None:
+        if self.node.is_news(plan):
+            self.node.planned(run, plan)
+            self._poll_soon()
+
     def _tick(self) -> None:
         self.lane.later(TICK_S, self._tick)
         self.exchanger.tick()
@@ -141,7 +147,7 @@ class Sidecar:
                 self.donor.attest(output)
             elif isinstance(output, events.Notice):
                 self._notify(output)
-        self.exchanger.pursue(self.node.exchange, self.node.early_exchange)
+        self.exchanger.pursue(self.node.exchange, self.node.dispatch)
 
     def _notify(self, notice: events.Notice) -> None:
         if not isinstance(

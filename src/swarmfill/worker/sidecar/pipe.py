@@ -184,7 +184,7 @@ def pair(kind: socket.SocketKind = socket.SOCK_STREAM) -> tuple[socket.socket, s
 def split(message: events.Event, lender: MemoryLender) -> Iterator[tuple[events.Event, Payload]]:
     """The frames of a message. An update is taken out of it, so that it travels uncopied."""
     payload: Payload = b""
-    if isinstance(message, events.Contribute | events.Stepped):
+    if isinstance(message, events.Giving | events.Stepped):
         message, payload = msgspec.structs.replace(message, payload=b""), message.payload
     if payload and (loan := lender.lend(payload)):
         yield Lent(loan), b""

@@ -39,10 +39,6 @@ class SyncPace(Stopwatch):
         self._group_step_s = 0.0
         self.syncs = 1
         """How many syncs the group's next step has room for."""
-        self.is_pipelined = False
-        """A step's sum may start while the step before it is under way."""
-        self._own_left_s, self._trails = 0.0, False
-        """The syncs are late, and this trainer is behind the median one."""
         self._heard_at = self._sent_at = now
         self._first_due_at = self._earliest_due_at = now
         """When the median trainer reaches the first of them, and the least time that any gets."""
@@ -79,12 +75,9 @@ class SyncPace(Stopwatch):
         hangs. It goes by the quickest of the last few steps, since a fault's delay does not recur.
         """
         self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left)
-        self._own_left_s = left_s
         if not step_s:
             return None
         due = math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s))
-        if self.is_pipelined:  # Two steps share them, and have a little room to spare.
-            due = due // 2 + 1
         # Otherwise long and short steps alternate, and each needs fresh memory for its sum.
         return max(due, math.floor(_LEAST_OF_LAST * self.syncs))
 
@@ -93,8 +86,6 @@ class SyncPace(Stopwatch):
         took_s, self._sent_at, left_s = now - self._sent_at, now, 0.0
         if known := [timing for timing in timings if timing[0]]:
             self._group_step_s, left_s = map(statistics.median_low, zip(*known, strict=True))
-        is_late = self.period_s > _LEAST_PERIOD_S and took_s - left_s > synced * self.period_s
-        self._trails = is_late and self._own_left_s - left_s > self._slack_s
         least_s = max(left_s, 0.0)
         if synced and known:
             self._sums_s.append(took_s)
@@ -120,8 +111,6 @@ class SyncPace(Stopwatch):
             due_at = began + steps_left * step_s
             latest = min(self._heard_at + NEAR_S, due_at - NEAR_S / 2)
             return latest if self._keeps_up(began, steps_left) else self._ready_at
-        if prepared and self.is_pipelined and now >= self.passed_at(self.syncs):
-            return self._ready_at
         in_time = not prepared and step_s and began + step_s <= self._group_due_at + self._slack_s
         if in_time or self._keeps_up(began, steps_left):
             # A first step often takes far longer, and is then not worth the grace.
@@ -137,20 +126,6 @@ class SyncPace(Stopwatch):
         begun = max(1 + math.floor(span_s / self.period_s), 0)
         # The first of those takes the rest of its step along, and so may the last.
         return begun and begun + 2 * (self.syncs - 1)
-
-    def passed_at(self, syncs: int) -> float:
-        """When the median trainer has surely reached so many syncs, from the coming one.
-
-        A trainer that does not trail it goes by its own steps, and gets infinity.
-        """
-        if not self._trails:
-            return math.inf
-        return self._first_due_at + (syncs - 1) * self.period_s + self._slack_s
-
-    def syncs_passed(self, now: float, most: int) -> int:
-        """How many the others may give early during this trainer's step, which begins `now`."""
-        until = now + max(self.step_s - self._group_step_s, 0.0)
-        return sum(self.passed_at(count) <= until for count in range(1, most + 1))
 
     @property
     def period_s(self) -> float:

@@ -8,26 +8,27 @@ from __future__ import annotations
 import contextlib
 import functools
 import math
-import statistics
 import time
 from collections.abc import Callable, Iterator, Sequence
 
 import torch
 
 from swarmfill.data import quarantine
+from swarmfill.group.events import Deposit
 from swarmfill.outer import notes
+from swarmfill.outer.consignor import Consignor
 from swarmfill.outer.header import Header
 from swarmfill.outer.offers import Offers, Work
 from swarmfill.outer.outbox import Outbox
 from swarmfill.outer.outcome import Outcome
-from swarmfill.outer.packing import Packer
+from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
-from swarmfill.torch.schemes.streaming import early
-from swarmfill.torch.schemes.streaming.early import EarlyOffers
+from swarmfill.torch.schemes.streaming.depositor import Depositor
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from swarmfill.torch.schemes.streaming.synced import Synced
+from swarmfill.updates import gradients, quantized
 from swarmfill.worker import api
 
 FLUSH_S = 30.0
@@ -52,11 +53,12 @@ class StreamingSyncThread(SyncThread):
         self._pace = SyncPace(schedule.stride, time.monotonic(), founding=core.ranked)
         self.fell_short = False
         """The worker left before a due sync or repair, and no error has told the program so."""
-        self._packer = Packer()
-        self._early = EarlyOffers(core, self._offers, self._changed, box.staged, self._due_at)
-        self._pace.is_pipelined = synced.offer_bytes >= early.LEAST_BYTES
-        self._syncs_after: int | None = None
-        """How many syncs the step after the next carries. An early offer needs to know that."""
+        self._consignor = Consignor(schedule, synced.offer_bytes, self._make, core.controls.deposit)
+        self._depositor = Depositor(self._consignor, self._offers, self._changed, box)
+        self._missed: list[int] = []
+        self._has_synced = False
+        """The group's last step has carried offers, so that the next is likely to."""
+        core.controls.watch_deposits(self._consignor.departed.append)
         self._take_length()
 
     # The training thread.
@@ -92,15 +94,15 @@ class StreamingSyncThread(SyncThread):
         """
         with self._changed:
             schedule, pace, coming = self._schedule, self._pace, self._box.news.syncs
+            if (uplink := self._consignor.uplink).is_thin:
+                allowed, now = self._box.open_syncs(collected), time.monotonic()
+                return uplink.choose(allowed, lambda part: work[part].steps, step, pace.step_s, now)
             steps_left = schedule.step_after(coming + pace.syncs) - step
             most = max(_MAX_AHEAD, 2 * pace.syncs)
             spanned = pace.syncs_ahead(time.monotonic(), steps_left)
             ahead = min(spanned, most)
             if self._box.is_late(step):  # Its overlap may be shorter than the group's steps.
                 ahead = max(ahead, pace.syncs)
-            if self._syncs_after:
-                in_flight = pace.syncs + 2 * self._syncs_after  # One step may end meanwhile.
-                ahead = max(ahead, pace.syncs_passed(time.monotonic(), in_flight))
             furthest = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
             # Only another worker can bring a sync about before this one has reached it.
             end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
@@ -141,17 +143,17 @@ class StreamingSyncThread(SyncThread):
     # Its own thread.
 
     def _run(self) -> None:
-        if self._pace.is_pipelined:
-            self._early.start(self._devices)
+        if self._consignor.is_ahead:
+            self._depositor.start(self._devices)
         try:
             super()._run()
         finally:
-            self._early.close()
+            self._depositor.close()
 
     def before_reload(self) -> None:
         super().before_reload()
-        with self._early.working:
-            pass  # An offer that was being made has now finished reading the state.
+        with self._depositor.working:  # An offer that was being made has now read the state.
+            self._consignor.forget()
 
     def applying(self) -> None:
         """Comes at the start of `apply`."""
@@ -164,10 +166,9 @@ class StreamingSyncThread(SyncThread):
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
-            requests = [
-                header.wanted_syncs for header in outcome.headers.values() if header.wanted_syncs
-            ]
-            self._syncs_after = self._fitting(statistics.median_low(requests)) if requests else None
+            self._has_synced = bool(outcome.contributors)
+            others = (sync for sync in outcome.syncs if self._core.name not in sync.counted)
+            self._missed += (sync.number for sync in others if sync.counted)
             if put_off and (put_off.held or put_off.cleared or put_off.clipped or put_off.deferred):
                 self._pace.put_off(time.monotonic())
             self._box.applied(outcome)
@@ -175,7 +176,6 @@ class StreamingSyncThread(SyncThread):
 
     def _forget(self) -> None:
         self._box.forget()
-        self._syncs_after = None
 
     def _reloaded(self) -> None:
         self._box.reloaded()
@@ -190,58 +190,59 @@ class StreamingSyncThread(SyncThread):
             return now
         return self._pace.send_at(now, left, self._box.news.syncs + syncs - 1 in self._box.staged)
 
-    def _due_at(self, syncs: int) -> float:
-        """When this trainer or the median one has reached so many syncs in all."""
-        further = syncs - self._box.news.syncs
-        return 0.0 if self._steps_left(further) <= 0 else self._pace.passed_at(further)
-
     def _commit(self) -> None:
-        with self._early.working:
+        with self._depositor.working:
             commit = self._prepare()
         commit()
+        with self._depositor.working:
+            missed, self._missed = self._missed, []
+            self._consignor.settle(self._box.news.syncs, missed, time.monotonic())
         self._take_length()
 
     def _prepare(self) -> Callable[[], object]:
-        box, pace = self._box, self._pace
+        box, pace, consignor = self._box, self._pace, self._consignor
         with self._changed:
             now, resting = time.monotonic(), box.resting
             hung = pace.hangs(now) and pace.busy_s(now) > quarantine.patience_s(box.batch)
-            header, copies = box.draft(pace.syncs, pace.near and self._core.ranked, hung)
+            sends = pace.near and self._core.ranked
+            header, copies = box.draft(pace.syncs, sends, hung)
             header, works = self._timed(header, now), not hung or pace.warms_up(now)
-            syncs = range(box.news.syncs, box.news.syncs + pace.syncs)
-            wanted_syncs = pace.sending(now, self._steps_left(len(syncs)))
+            wanted_syncs = pace.sending(now, self._steps_left(pace.syncs))
             is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
-            sync_s = pace.period_s if is_hidden else 0.0
+            consignor.period_s = pace.period_s if is_hidden else 0.0
             slack_s = pace.spare_s(now, self._steps_left(), self._schedule.overlap)
+            consignor.hear(now)
+            if resting or header.draining or self._leaving or self.share[1] == 1:
+                consignor.uplink.relax()
+            copies = {
+                n: each if consignor.uplink.may_commit(n) else None for n, each in copies.items()
+            }
         header, offers, spoiled = box.with_offers(self._offers, header, copies, resting, works)
-        given = self._early.take(offers)
-        rows, weight = (given, given.weight) if given else self._packer.pack(offers)
+        gradient, first = None, min(copies)
+        if sends and (self._has_synced or any(rows is not None for rows, _ in offers)):
+            by_sync = dict(zip(copies, offers, strict=True))
+            gradient = consignor.draw(by_sync, self._offers.are_plain, now)
+        else:
+            consignor.skip(first)
         with self._changed:
             header = box.signed(header, spoiled)
-            wanted_syncs = None if resting or wanted_syncs is None else self._fitting(wanted_syncs)
-            if pace.is_pipelined:
-                header, wanted_syncs = (
-                    header._replace(wanted_syncs=wanted_syncs or 0),
-                    self._syncs_after,
-                )
-            expected = (
-                wanted_syncs if wanted_syncs and rows is not None and self.share[1] > 1 else 0
-            )
-            following = range(syncs.stop, syncs.stop + expected)
-            self._early.expect(self._core.step + 1, following, expected * sync_s)
+            self._depositor.go_on_from(first + len(copies))
+        next_length = None
+        if not resting and wanted_syncs is not None:
+            next_length = min(max(wanted_syncs, 1), consignor.most_syncs) * self._synced.offer_bytes
         return functools.partial(
             self._core.commit,
-            *(rows, weight or NO_WEIGHT),
+            gradient,
+            NO_WEIGHT,
             note=notes.encoded(header, self.recipe, self._synced.memory.recipe),
-            next_length=wanted_syncs and wanted_syncs * self._synced.offer_bytes,
-            period_s=len(syncs) * sync_s,
+            next_length=next_length,
+            period_s=len(copies) * consignor.period_s,
             slack_s=slack_s,
         )
 
-    def _fitting(self, syncs: int) -> int:
-        """Limits a number of syncs to what one step may carry."""
-        syncs = min(syncs, early.MOST_SYNCS) if self._pace.is_pipelined else syncs
-        return min(max(syncs, 1), self._schedule.most_syncs(self._synced.offer_bytes))
+    def _make(self, sync: int, rows: Rows, weight: float) -> tuple[Deposit, float]:
+        reduction, take = quantized.FOR_BITS[self._synced.bits], self._core.controls.take_memory
+        return gradients.deposit(sync, rows, weight, reduction, take)
 
     def _take_length(self) -> None:
         """Reads how many syncs the next step carries, which is the median of what workers asked."""

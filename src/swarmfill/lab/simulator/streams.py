@@ -1,0 +1,71 @@
+"""The modelled streams between two members, which carry one stripe at a time."""
+
+from __future__ import annotations
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.timeline import Lane
+
+_RETRY_S = 0.2
+
+
+class Shipment(NamedTuple):
+    label: object
+    """What it is recalled by."""
+    size_bytes: int
+    land: Callable[[], None]
+    """It is called in the receiver's process."""
+
+
+class Streams:
+    """One member's, by receiver. The receivers thus share its link evenly."""
+
+    def __init__(self, world: Environment, lane: Lane, name: str) -> None:
+        self._world, self._lane, self._name = world, lane, name
+        self._queues = defaultdict[str, deque[Shipment]](deque)
+        self._sending: dict[str, object] = {}
+        """The label of what is on the link, or None while nothing can pass."""
+
+    @property
+    def unsent(self) -> set[object]:
+        queued = (each.label for queue in self._queues.values() for each in queue)
+        return {*queued, *self._sending.values()}
+
+    def is_moving(self, to: str) -> bool:
+        return self._sending.get(to) is not None and not self._lane.stops
+
+    def ship(self, to: str, shipment: Shipment) -> None:
+        self._queues[to].append(shipment)
+        if to not in self._sending:
+            self._send(to)
+
+    def recall(self, is_kept: Callable[[object], bool], receivers: Iterable[str] = ()) -> None:
+        for to in receivers or self._queues:
+            self._queues[to] = deque(each for each in self._queues[to] if is_kept(each.label))
+
+    def tell(self, to: str, hear: Callable[[], None]) -> None:
+        """A message between drivers, which is lost on a link that is cut."""
+        network = self._world.network
+        if (peer := network.listening.get(to)) and network.passes(self._name, to):
+            peer.lane.later(network.rtt_s(self._name, to) / 2, hear)
+
+    def _send(self, to: str) -> None:
+        """What a cut holds up is sent when it ends. A stream that is reset loses its stripe."""
+        queue, network = self._queues[to], self._world.network
+        self._sending.pop(to, None)
+        while queue and (peer := network.listening.get(to)):
+            if not network.flows(self._name, to):
+                self._sending[to] = None
+                self._lane.later(_RETRY_S, self._send, to)
+                return
+            label, size_bytes, land = queue.popleft()
+            if (delay_s := network.stream_s(self._name, to, size_bytes)) is not None:
+                peer.lane.later(delay_s, land)
+                self._sending[to] = label
+                sent_s = max(delay_s - network.rtt_s(self._name, to) / 2, 0.0)
+                self._lane.later(sent_s, self._send, to)
+                return
+        queue.clear()

@@ -1,0 +1,87 @@
+"""How many of its offers a worker's uplink can carry. It is given the time, and reads no clock.
+
+An uplink is thin once the group has gone without an offer that took longer than the syncs' period
+to leave. Its worker then makes only as many offers as it can send, each for a sync that is far
+enough ahead, and commits only those that have left. So no step waits for it. The rest of its work
+goes with each part's next offer. See journal/offers-travel-once.md.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Collection, Sequence
+
+from swarmfill.outer.schedule import Schedule
+
+_LEAST_PERIOD_S = 0.1
+"""Departures are timed no finer."""
+_MARGIN = 1.25
+
+
+class Uplink:
+    def __init__(self, schedule: Schedule) -> None:
+        self._schedule = schedule
+        self.is_thin = False
+        self._took_s, self._left_at = 0.0, -math.inf
+        self._unshipped: dict[int, float] = {}
+        """By sync, when its offer was deposited. The trainer reads it, so it never changes."""
+        self._chosen: set[int] = set()
+        """The syncs whose offers it can carry, while it is thin."""
+
+    def carries(self, sync: int) -> bool:
+        """Whether that sync's offer is worth depositing."""
+        return not self.is_thin or sync in self._chosen
+
+    def may_commit(self, sync: int) -> bool:
+        return not self.is_thin or (sync in self._chosen and sync not in self._unshipped)
+
+    def deposited(self, sync: int, now: float) -> None:
+        self._unshipped = self._unshipped | {sync: now}
+
+    def withdrawn(self, sync: int) -> None:
+        self._unshipped = {n: at for n, at in self._unshipped.items() if n != sync}
+
+    def shipped(self, sync: int, took_s: float, period_s: float, now: float) -> None:
+        if sync in self._unshipped:
+            self.withdrawn(sync)
+            self._took_s, self._left_at = took_s, now
+            self.is_thin &= _MARGIN * took_s > max(period_s, _LEAST_PERIOD_S) and bool(period_s)
+
+    def missed(self, sync: int, deposited: Collection[int], period_s: float, now: float) -> None:
+        """That sync has taken place without the offer that was deposited for it."""
+        if sync in self._unshipped:
+            self._took_s = max(self._took_s, 2 * (now - self._busy_since(now)), 2 * period_s)
+        if not self.is_thin and period_s and self._took_s > max(period_s, _LEAST_PERIOD_S):
+            self.is_thin, self._chosen = True, {*deposited} - self._unshipped.keys()
+
+    def relax(self) -> None:
+        """For a worker whose trainer takes no further step, and so can choose no offer."""
+        self.is_thin = False
+
+    def choose(
+        self,
+        allowed: Sequence[int],
+        unsent_steps: Callable[[int], int],
+        step: int,
+        step_s: float,
+        now: float,
+    ) -> list[int]:
+        """The syncs for which a thin uplink's trainer stages copies at this step: one or none.
+
+        Of the first that its offer can be in time for, it takes that with the most unsent work.
+        """
+        busy_s = max(self._busy_since(now) + len(self._unshipped) * self._took_s - now, 0.0)
+        if not (allowed and step_s) or busy_s > step_s:
+            return []
+        schedule, needed_s = self._schedule, _MARGIN * self._took_s
+        first = schedule.syncs_by(step + math.floor((busy_s + needed_s) / step_s))
+        count = math.ceil(2 * needed_s / (step_s * schedule.stride))
+        in_time = [sync for sync in allowed if first <= sync < first + count]
+        if not in_time and (allowed[-1] >= first or self._unshipped):
+            return []
+        sync = max(in_time or allowed[-1:], key=lambda each: unsent_steps(schedule.part(each)))
+        self._chosen = {each for each in self._chosen if each > sync - schedule.parts} | {sync}
+        return [sync]
+
+    def _busy_since(self, now: float) -> float:
+        return max(min(self._unshipped.values(), default=now), self._left_at)
