@@ -22,6 +22,8 @@ Times = Mapping[str, tuple[float, float]]
 
 class LinkTimes:
     def __init__(self) -> None:
+        self.sent_rate = 0
+        """The most bytes a second that this worker sent in its last whole sum in stripes."""
         self._samples: dict[tuple[str, int], float] = {}
         self._earlier: dict[tuple[str, int], float] = {}
         """Those of the last sum. The present one may end before its own are reported."""

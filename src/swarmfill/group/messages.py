@@ -132,7 +132,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     moved_bytes: Count
     lacks: Annotated[Lacks, msgspec.Meta(max_length=MAX_MEMBERS)]
     rates: dict[Count, Count] = {}
-    """By rank, the most bytes a second that each holder has moved one way."""
+    """By rank, the most bytes a second that each has sent in its last whole sum."""
     digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()
     """The hashes of the holders' totals. There is only one, unless a bit has flipped."""
     quiet: bytes = b""

@@ -40,8 +40,8 @@ class Tallies:
             rank = context.topology.rank[context.me.name]
             if is_upward and (own := self._lack()):
                 lacks[rank] = own.hop, self._packed(own.senders), self._packed(own.still), own.at_s
-            if headway.summed and headway.rate:
-                rates[rank] = headway.rate
+            if context.link_times.sent_rate:
+                rates[rank] = context.link_times.sent_rate
             if headway.checksum is not None:
                 checksums[rank] = headway.checksum
         digests = [headway.summed.digest] if headway.summed else []

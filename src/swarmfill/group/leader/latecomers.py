@@ -77,14 +77,17 @@ class Latecomers:
         self.unreached: list[str] = []
         """Those that have long been parted from the leader."""
 
-    def on_trial(self) -> list[str]:
-        """Those that the last step went without, and that the next should wait for.
+    def absentees(self) -> tuple[list[str], list[str]]:
+        """Of those that the last step went without: whom the next waits for, and whom it does not.
 
-        One that fetches the updates is always a little behind, until a step waits for it.
+        One that trails draws level only if a step waits for it. That is settled before the step's
+        first plan, since a second would send the total again.
         """
         context, view = self._context, self._context.view
         names = self._went_without & context.absentees & view.ranked.keys() - {*view.resting}
-        return sorted(filter(self._keeps_up, names)) if self._is_overlapped else []
+        names = names - {context.me.name} if self._is_overlapped else set()
+        near = {*filter(self._keeps_up, names)}
+        return sorted(near), sorted(names - near)
 
     def most_resting(self) -> int:
         """Two thirds of the members get each update as it is decided.

@@ -28,6 +28,10 @@ class Owners:
             plan, slots = context.last_plan
             self.unseat(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
 
+    @property
+    def are_cold(self) -> bool:
+        return self._cold_sums > 0 or self._context.clock.now - self._summed_at > _WARM_S
+
     def unseat(self, names: Iterable[str]) -> None:
         until = self._context.clock.now + _UNFIT_S, self._sums + _UNFIT_SUMS
         self.unfit |= dict.fromkeys(names, until)
@@ -40,7 +44,7 @@ class Owners:
     def is_cold(self, edge: Edge) -> bool:
         """Within a cell everybody sends to every owner, and a round trip costs next to nothing."""
         context = self._context
-        if not self._layout or not (self._cold_sums or self._has_paused()):
+        if not self._layout or not self.are_cold:
             return False
         homes, members = self._layout.homes, context.view.members
         regions = {members[end].region for end in edge if end in members}
@@ -55,9 +59,6 @@ class Owners:
             at, sums = self.unfit[name]
             if place >= most or (at <= now and sums <= self._sums):
                 del self.unfit[name]
-
-    def _has_paused(self) -> bool:
-        return self._context.clock.now - self._summed_at > _WARM_S
 
 
 def _seats(layout: stripes.StripeLayout) -> list[object]:
