@@ -43,7 +43,7 @@ def far_regions(world: World) -> list[list[str]]:
 
 
 def victim(world: World) -> str:
-    names = far_regions(world)[0]
+    names = [name for name in far_regions(world)[0] if not world.workers[name].standby]
     heads = (tree[0] for tree in world.checker.latest.trees.values() if tree[0] in names)
     return {"leaf": names[-1], "head": next(heads, names[0]), "leader": leader(world)}[world.victim]
 
@@ -121,7 +121,8 @@ def unequal(world: World) -> list[str]:
 
 
 def then_death(world: World, names: list[str]) -> list[str]:
-    dead = next(name for name in reversed(far_regions(world)[0]) if name not in names)
+    spared = {*names, *world.checker.latest.standbys}
+    dead = next(name for name in reversed(far_regions(world)[0]) if name not in spared)
     world.timeline.later(20.0, world.kill, dead, True)
     return [*names, dead]
 
@@ -214,6 +215,7 @@ def measure(world: World, fault: str, seconds: float) -> list[str]:
     world.timeline.run(WARM_S)
     began, hit = world.timeline.now, {*FAULTS[fault](world)}
     workers, world.network.far_bytes = dict(world.workers), 0.0
+    trainers = {name for name, worker in workers.items() if not worker.standby}
     for worker in workers.values():
         worker.sidecar.deciding_s = 0.0
     gc.collect()
@@ -221,20 +223,20 @@ def measure(world: World, fault: str, seconds: float) -> list[str]:
     world.timeline.run(seconds)
     gc.enable()
 
-    sound = [worker for name, worker in workers.items() if name not in hit]
+    sound = [workers[name] for name in sorted(trainers - hit)]
     waits, width = [worker.all_waits() for worker in sound], min(seconds, MINUTE_S)
     starts = [began + second for second in range(0, int(seconds - width) + 1, 5)]
     shares = [statistics.fmean(trained(w, at, at + width) for w in waits) for at in starts]
     pauses = [end - start for each in waits for start, end in each if end > began]
     lags = [lag for worker in sound for at, lag in worker.lags if at > began] or [0]
     syncs = [names for at, names in world.ledger.contributors if at > began]
-    living = {name for name in hit if not workers[name].sidecar.lane.dead}
+    living = {name for name in hit & trainers if not workers[name].sidecar.lane.dead}
     count, view = max(len(syncs), 1), world.checker.latest
     spent_ms = [1e3 * worker.sidecar.deciding_s / count for worker in workers.values()]
     named = {*view.slow_links} | (workers.keys() - view.members.keys())
     return [
         *(fault, f"{min(shares):.1%}", f"{max(pauses, default=0):.1f}"),
-        *(counted(syncs, workers.keys() - hit), counted(syncs, living)),
+        *(counted(syncs, trainers - hit), counted(syncs, living)),
         f"{statistics.median_low(lags)}; {max(lags)}",
         f"{world.network.far_bytes / world.sync_bytes / count:.1f}",
         f"{max(spent_ms):.1f}; {statistics.median(spent_ms):.1f}",
@@ -256,6 +258,7 @@ def main() -> None:
     parser.add_argument("faults", nargs="*", metavar="FAULT", help=", ".join(FAULTS))
     parser.add_argument("--size", type=int, default=28)
     parser.add_argument("--regions", type=int, default=4, choices=range(1, 27), metavar="COUNT")
+    parser.add_argument("--holders", type=int, default=0, help="they take the votes and the lead")
     parser.add_argument("--sync-mb", type=float, default=36.0)
     parser.add_argument("--overlap", type=int, default=33, help="in steps")
     parser.add_argument("--seconds", type=float, default=MINUTE_S)
@@ -268,6 +271,10 @@ def main() -> None:
         parser.error(f"no such fault: {', '.join(sorted(unknown))}")
     logging.getLogger("swarmfill").setLevel(logging.ERROR)
     hosts = [Host(f"w{n}", chr(97 + n % options.regions), gbps=10) for n in range(options.size)]
+    hosts += [
+        Host(f"h{n}", chr(97 + n % options.regions), gbps=10, stable=True)
+        for n in range(options.holders)
+    ]
     print(f"| {' | '.join(COLUMNS)} |\n" + "| --- " * len(COLUMNS) + "|")
     for fault in options.faults or FAULTS:
         with streaming(hosts, int(options.sync_mb * 1e6), options.overlap, options.seed) as world:

@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The link of {{ $labels.name }} is too slow for the sums.
+      - alert: SwarmfillBrokenRoute
+        expr: max by (route) (swarmfill_broken_route) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The sums do not get from {{ $labels.route }}.
       - alert: SwarmfillCheckpointOld
         # The worker that knew of the last checkpoint may have gone. A new run counts from its start.
         expr: |

@@ -29,6 +29,7 @@ FAULTS = {
     "SwarmfillNoRun": ({"swarmfill_member": 0}, {"severity": "critical"}),
     "SwarmfillWorkerHeldBack": ({"swarmfill_held_back": 1}, {"name": "a"}),
     "SwarmfillSlowLink": ({'swarmfill_slow_link{name="b"}': 1}, {"name": "b"}),
+    "SwarmfillBrokenRoute": ({'swarmfill_broken_route{route="a to b"}': 1}, {"route": "a to b"}),
     "SwarmfillCheckpointOld": ({"swarmfill_checkpoint_timestamp_seconds": 60}, {}),
     "SwarmfillCertificateEnding": (
         {"swarmfill_certificate_expiry_timestamp_seconds": 86400},
@@ -52,6 +53,7 @@ def test_each_fault_fires_its_alert_and_no_other(tmp_path, alert):
         "swarmfill_stalled": 0,
         "swarmfill_held_back": 0,
         "swarmfill_slow_link": 0,
+        "swarmfill_broken_route": 0,
         "swarmfill_start_timestamp_seconds": 0,
         "swarmfill_checkpoint_timestamp_seconds": 2 * 3600,
         "swarmfill_certificate_expiry_timestamp_seconds": 30 * 86400,
@@ -126,8 +128,9 @@ def test_a_real_prometheus_answers_the_dashboard_and_raises_the_alerts(site, tmp
     for name, port in ports.items():
         site.start(name, via="" if name == "a" else "a", metrics=str(port))
     report = report_of("lima/d", held_back=True, checkpoint_at_s=time.time() - 3 * 3600)
+    named = {"slow_links": ("lima/d",), "apart": (("a", "b"),)}
     with (
-        serving(status_of(report, region=ODD, slow_links=("lima/d",))) as faulty,
+        serving(status_of(report, region=ODD, **named)) as faulty,
         prometheus(tmp_path, [faulty, *ports.values()]) as query,
     ):
         panels = json.loads((SHIPPED / "dashboard.json").read_text())["panels"]

@@ -28,7 +28,10 @@ class _HistoryChecker(Checker):
 
 @contextlib.contextmanager
 def streaming(hosts: list[Host], sync_bytes: int, overlap: int, seed: int) -> Iterator[world.World]:
-    """Gives a run that has been founded. Its stripes are four times as large as the product's."""
+    """Gives a run that has been founded. Its stripes are four times as large as the product's.
+
+    The stable hosts are holders.
+    """
     scale = sync_bytes / OFFER_BYTES
     patches = [
         (world, {"Worker": Trainer, "Network": WideNetwork, "Checker": _HistoryChecker}),
@@ -45,8 +48,11 @@ def streaming(hosts: list[Host], sync_bytes: int, overlap: int, seed: int) -> It
         run.sync_bytes, run.overlap, run.ledger = sync_bytes, overlap, Ledger()
         run.victim = "leaf"
         run.checker.calm = False  # Its promises for calm runs are those of blocking steps.
-        run.launch(hosts)
+        run.launch([each for each in hosts if not each.stable])
+        run.run_until(lambda: len(run.checker.step_times) > 1, "the run did not start")
+        for host in hosts:
+            if host.stable:
+                run.join(host, standby=True)
         for worker in run.workers.values():
             worker.node.context.heavy_bytes = (256 << 10) / scale
-        run.run_until(lambda: len(run.checker.step_times) > 1, "the run did not start")
         yield run

@@ -120,7 +120,9 @@ class Trainer(Worker):
         if founding_size:
             yield from life.found(events.Found(0, "mean", founding_size, 0, 1, length=OFFER_BYTES))
         else:
-            yield from life.join(False)
+            yield from life.join(self.standby)
+        if self.standby:
+            yield from life.stand_by()
         self.join_s = timeline.now - self.began_at
         while life.rank is None:
             yield from life.commit(events.Contribute(life.step, 1.0, b"", events.Flaw.DECLARED))

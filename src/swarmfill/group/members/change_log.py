@@ -69,6 +69,11 @@ def _reason(name: str, record: Record, after: View) -> Reason:
     return "left" if said in (events.IN_ORDER, events.CLOSED) else "failed"
 
 
+def _is_absent(name: str, record: Record, before: View) -> bool:
+    absent = record.update.absent(len(before.slots)) if record.update else 0
+    return name in before.slots and bool(absent >> before.slots.index(name) & 1)
+
+
 def tell(record: Record, before: View, after: View, me: str) -> None:
     size = f"The group now has {len(after.members)}."
     for name in record.removed:
@@ -84,14 +89,15 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
     for dissent in record.dissents:
         log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):
-        effect = _WAITED_FOR if name in after.ranked and not after.slow_links[name] else _LEFT_OUT
+        counts = name in after.ranked and not (after.slow_links[name] or _is_absent(name, record, before))
+        effect = _WAITED_FOR if counts else _LEFT_OUT
         log.warning(
             "The link of %s is too slow for the sums, at step %d. %s", name, after.step, effect
         )
     for name in sorted(before.slow_links.keys() - after.slow_links.keys() & after.ranked.keys()):
         log.info("The link of %s keeps up again, at step %d.", name, after.step)
     for sender, receiver in sorted({*after.apart} - {*before.apart}):
-        log.warning("Stripes from %s do not reach %s, so the sums go round.", sender, receiver)
+        log.warning("The sums do not get from region %s to region %s.", sender, receiver)
     for name in sorted({*record.undialable}.difference(before.undialable)):
         log.log(
             logging.WARNING if name == me else logging.INFO,
