@@ -16,7 +16,7 @@ _WORTHWHILE = 0.8
 """A new deal opens cold connections and voids an early sum. So if trainers do not wait for the
 sums, it is made only if it brings some region's busiest owner's time down to this share."""
 
-_PRESSING, _CLEAR_GAIN = 0.5, 0.33
+_PRESSING, _CLEAR_GAIN = 0.6, 0.25
 """Rates are measured roughly. They call for a new deal only if the updates would take the first
 share of that owner's link, or its time would fall to the second."""
 

@@ -44,15 +44,15 @@ class Lateness(NamedTuple):
 
     missed: Mapping[str, float]
     """Those that it waited for, so many seconds, and then went without."""
-    cut: Collection[str]
-    """Those of them that missed their deadlines. The others fell silent."""
+    urgent: Collection[str]
+    """They get no second chance if they are late."""
     delayed: Mapping[str, float]
     """Those that count, and were waited for too long."""
     kept: Collection[str]
     """They are named if they are late, and never rest."""
     is_overlapped: bool
     is_behind: bool
-    """The trainers have no time to spare, and the step has not given them any back."""
+    """The trainers have no time to spare for a trial."""
     went_without: Collection[str]
     parted: Collection[str]
     """The leader does not reach them, though others may."""
@@ -178,11 +178,11 @@ class Latecomers:
         record = self._records[name]
         record.misses += name in step.missed
         record.delays, record.on_time = record.delays + 1, 0
-        # With time to spare, a member that has rested may take some steps to draw level.
-        is_excused = step.is_overlapped and not step.is_behind and name not in step.missed
+        # If trainers go on meanwhile, a member that has rested may take some steps to draw level.
+        is_excused = step.is_overlapped and name not in step.missed
         is_known = name in self._context.view.slow_links and not is_excused
-        is_urgent = step.is_behind and name in step.cut
-        return is_known or is_urgent or record.misses >= _MISSES or record.delays >= _DELAYS
+        is_repeated = record.misses >= _MISSES or record.delays >= _DELAYS
+        return is_known or is_repeated or name in step.urgent
 
     def _rest(self, name: str, late_s: float, is_overlapped: bool) -> None:
         record = self._records[name]

@@ -22,6 +22,7 @@ class Owners:
         self._context, self._sums = context, 0
         self.unfit: dict[str, tuple[float, int]] = {}
         """The time and the sum until which each member owns no stripe."""
+        self._late: set[str] = set()
         self._layout: stripes.StripeLayout | None = None
         self._cold_sums, self._summed_at = _COLD_SUMS, context.clock.now
         if context.last_plan:
@@ -50,8 +51,12 @@ class Owners:
         regions = {members[end].region for end in edge if end in members}
         return homes.get(edge[0]) is not homes.get(edge[1]) or len(regions) > 1
 
-    def end_sum(self) -> None:
-        """Beyond half, the earliest get their stripes back, or the rest would have too many."""
+    def end_sum(self, late: set[str]) -> None:
+        """An owner that is `late` twice in a row is unseated. If over half are unfit, the earliest
+        get their stripes back, or the rest would have too many."""
+        late &= self._layout.owners.keys() if self._layout else set()
+        self.unseat(sorted(late & self._late))
+        self._late = late
         now, most = self._context.clock.now, max(len(self._context.view.slots) // 2, 2)
         self._sums, self._cold_sums = self._sums + 1, max(self._cold_sums - 1, 0)
         self._summed_at = now

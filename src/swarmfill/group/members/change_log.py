@@ -89,7 +89,9 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
     for dissent in record.dissents:
         log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):
-        counts = name in after.ranked and not (after.slow_links[name] or _is_absent(name, record, before))
+        counts = name in after.ranked and not (
+            after.slow_links[name] or _is_absent(name, record, before)
+        )
         effect = _WAITED_FOR if counts else _LEFT_OUT
         log.warning(
             "The link of %s is too slow for the sums, at step %d. %s", name, after.step, effect
