@@ -27,8 +27,8 @@ from swarmfill.net.frames import allocate
 from swarmfill.updates import quantized
 from tests.group.encoding import TOPS, encoded
 from tests.group.rig import Group
+from tests.group.striped import VALUES, check, play
 
-VALUES = 300_001
 LENGTH = 37_000_000
 SUMS_CRCS = {"quantized4z": 1826262785, "quantized4": 3270881409, "quantized2": 1354980296}
 """As 87b1b0e9 gave them."""
@@ -143,29 +143,6 @@ def test_a_copy_finds_the_peak_wherever_it_is(odd):
         values[place] = odd
         assert np.array_equal(_native.copy_floats(copy, values), abs(odd), equal_nan=True)
         assert copy.tobytes() == values.tobytes()
-
-
-def check(workers):
-    """Each worker gives its number, weighted by its number."""
-    for stepped in (each for worker in workers for each in worker.steps.values()):
-        numbers = [int(name[1:]) for name in stepped.contributors]
-        expected = np.full(VALUES * bool(numbers), sum(n * n for n in numbers), np.float32)
-        assert stepped.weight == sum(numbers) and stepped.payload == expected.tobytes()
-
-
-def play(tmp_path, story):
-    async def main():
-        group = Group(tmp_path, VALUES)
-        workers = await group.found(5, striped_bytes=1 << 20)
-        try:
-            await story(group, workers)
-        finally:
-            for worker in workers:
-                worker.kill()
-            await asyncio.sleep(0)
-        check(workers)
-
-    uvloop.run(main())
 
 
 def test_a_group_moves_to_stripes_as_it_grows_and_back_as_it_shrinks(tmp_path, monkeypatch):
@@ -314,17 +291,17 @@ def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
         """In updates a second."""
         streams.pursue(None)
         streams.pursue(exchange)
-        overflowing[:] = [streams._job.meter] * overflows
+        overflowing[:] = [streams._meter] * overflows
         streams.tick()
         return sum(each.most_rate for each in streams._job.outbound.values()) / (4 * VALUES)
 
     async def story(group, workers):
         pursue, seen = workers[4].service._exchanger.pursue, []
 
-        def note(exchange, *early):
+        def note(exchange, *dispatch):
             if exchange and exchange.contribution and "w5" not in exchange.owners:
                 seen.append(exchange)
-            pursue(exchange, *early)
+            pursue(exchange, *dispatch)
 
         workers[4].service._exchanger.pursue = note
         await group.until(lambda: seen)
@@ -414,40 +391,3 @@ def test_a_leader_whose_total_differs_gets_the_members(tmp_path, monkeypatch):
 
 def test_a_leader_whose_total_fits_no_hash_does_not_stop_the_run(tmp_path, monkeypatch):
     spoil_the_leaders_total(tmp_path, monkeypatch, lambda _: bytes(16))
-
-
-def give_early(worker, value_for):
-    """With each gradient it gives the next, whose values are `value_for` that step, unless None."""
-    submit = worker.service.submit
-
-    def with_the_next(command):
-        if not isinstance(command, events.Contribute):
-            return submit(command)
-        if (value := value_for(step := command.step + 1)) is not None:
-            values = np.full(VALUES, value, np.float32).tobytes()
-            submit(events.Contribute(step, worker.number, values, is_early=True, ticket=value))
-        return submit(msgspec.structs.replace(command, ticket=worker.number))
-
-    worker.service.submit = with_the_next
-
-
-def test_early_sums_are_exact_though_members_revise_abstain_and_die(tmp_path, monkeypatch):
-    make_present, adopted = exchanger.Exchanger._make_present, set()
-
-    def note(self, job):
-        adopted.update([job.exchange.plan.round] if job.inbound else [])
-        make_present(self, job)
-
-    async def story(group, workers):
-        give_early(workers[0], lambda step: 1)
-        give_early(workers[1], lambda step: 2 if step % 4 else 99)
-        give_early(workers[2], lambda step: 3 if step % 3 else None)
-        give_early(workers[3], lambda step: 4)
-        give_early(workers[4], lambda step: 5)
-        await group.until(lambda: len(adopted) > 8)
-        workers[3].kill()
-        for _ in range(3):
-            await group.train([*workers[:3], workers[4]])
-
-    monkeypatch.setattr(exchanger.Exchanger, "_make_present", note)
-    play(tmp_path, story)

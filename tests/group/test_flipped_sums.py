@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import types
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -130,7 +131,7 @@ def flip_in_waiting_rows(monkeypatch, flip):
 
     def added(job, stripes):
         for name in job.exchange.duties[stripes[0]].feeders:
-            flip(job.staging[job.places[stripes[0], name] :])
+            flip(job.staging[job._places[stripes[0], name] :])
         add(job, stripes)
 
     monkeypatch.setattr(exchanger.SumJob, "add", added)
@@ -178,26 +179,32 @@ def flip_in_a_product(monkeypatch, flip):
 
 def flip_between_two_additions(monkeypatch, flip):
     """The leader owns every stripe. Its second feeder waits until the first has been added."""
-    ship, landed, begun = exchanger.SumJob.ship, exchanger.SumJob.landed, []
+    ship, collect, begun = exchanger.SumJob.ship, exchanger.SumJob.collect, []
 
-    def shipped(job, is_early, own_bytes=np.inf):
+    def shipped(job):
         plan = job.exchange.plan
         is_second = job.exchange.me.name == max({"w2", "w3"} - {plan.leader})
-        if is_second and plan.contributors == b"\x07" and job.route not in begun:
+        if is_second and plan.contributors == b"\x07" and plan not in begun:
             asyncio.get_running_loop().call_later(0.005, job.stirred.set)
-            own_bytes = 0
-        return ship(job, is_early, own_bytes)
+            return 0
+        return ship(job)
 
-    def noted(job, stripe, sender, weight):
-        start, stop, _, feeders, _ = job.exchange.duties[stripe]
-        if len(feeders) == 2 and job.route not in begun:
-            flip(job.update[start:stop])
-        begun.append(job.route)
-        return landed(job, stripe, sender, weight)
+    def noted(job, stocks):
+        landed = job.circuit.landed
+
+        def flipped(stripe, sender):
+            start, stop, _, feeders = job.exchange.duties[stripe][:4]
+            if len(feeders) == 2 and job.exchange.plan not in begun:
+                flip(job.update[start:stop])
+            begun.append(job.exchange.plan)
+            landed(stripe, sender)
+
+        with mock.patch.object(job.circuit, "landed", flipped):
+            return collect(job, stocks)
 
     monkeypatch.setattr(stripes, "shares", lambda view, *_: bytes(len(view.slots)))
     monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
-    monkeypatch.setattr(exchanger.SumJob, "landed", noted)
+    monkeypatch.setattr(exchanger.SumJob, "collect", noted)
 
 
 def flip_on_the_way(monkeypatch, flip):

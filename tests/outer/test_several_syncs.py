@@ -10,7 +10,6 @@ from swarmfill.data.lending import Report
 from swarmfill.errors import ProtocolError
 from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.outer.header import Entry, Header
-from swarmfill.outer.packing import Packer
 from swarmfill.outer.passes import Passes
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, Offered
@@ -31,16 +30,16 @@ def step(offers, due=None, number=0):
     """`offers` has each worker's, in the order of the syncs, and None where it has none."""
     terms, notes = {}, {}
     for name, own in offers.items():
-        rows, entries = zip(*(each or (None, Entry()) for each in own), strict=True)
+        entries = tuple(each[1] if each else Entry() for each in own)
         notes[name] = msgspec.msgpack.encode(Header(entries, len(own) if due is None else due))
-        packed, weight = Packer().pack([(r, e.weight) for r, e in zip(rows, entries, strict=True)])
-        terms |= {name: (packed, weight)} if weight else {}
-    total = np.zeros(len(own) * 3 * 34, np.uint8)
-    if terms:
-        _native.add_up(total, list(terms.values()), quantized.top_code(4), number)
+        terms |= {name: weight} if (weight := max(each.weight for each in entries)) else {}
+    total = np.zeros((len(own), 3 * 34), np.uint8)
+    for out, given in zip(total, zip(*offers.values(), strict=True), strict=True):
+        if sent := [(rows, entry.weight) for rows, entry in filter(None, given)]:
+            _native.add_up(out, sent, quantized.top_code(4), number)
     others = tuple(name for name in offers if name not in terms)
     return swarmfill.Update(
-        *(1, tuple(terms), sum(weight for _, weight in terms.values()), total.tobytes()),
+        *(1, tuple(terms), sum(terms.values()), total.tobytes()),
         ranks=tuple(range(len(terms))),
         size=len(offers),
         nonfinite=others,
@@ -87,12 +86,6 @@ def test_with_any_weights_it_differs_by_far_less_than_the_sums_rounding(seed):
     weights = [0.3, 7, 11, 100]
     together, apart = np.mean([both_ways(seed, "float32", weights, n) for n in range(300)], 0)
     assert np.median(np.abs(together - apart)) < 0.01 * np.median(np.abs(apart))
-    draw = np.random.default_rng(seed)
-    offers = [(offer(draw.normal(size=LENGTHS[0]), weight)[0], weight) for weight in weights]
-    packed, largest = Packer().pack(offers)
-    for sent, (rows, weight) in zip(packed, offers, strict=True):
-        together, apart = (quantized.decode(each.tobytes(), "quantized4z") for each in (sent, rows))
-        assert np.allclose(largest * together, weight * apart, rtol=0.004, atol=0)
 
 
 def test_a_sync_that_no_trainer_has_reached_is_left_for_the_next_step():

@@ -191,21 +191,21 @@ def last_stripes_are_late(delay_s, dies=False, gbps=None):
     world, copied = striped(), set()
     next_step(world)
     watch(world, lambda _, to, body, size: size > 0 and isinstance(body, COPIES) and copied.add(to))
-    exchanger, late = world.workers["w3"].sidecar.exchanger, world.workers["w4"].sidecar
-    ship, step = exchanger._ship, view(world).step + 1
+    streams, late = world.workers["w3"].sidecar.exchanger.sums, world.workers["w4"].sidecar
+    ship, step = streams.ship, view(world).step + 1
 
     def once_decided(*stripe):
         is_decided = view(world).step >= step
         world.workers["w3"].sidecar.lane.later(0.01, ship if is_decided else once_decided, *stripe)
 
-    def hold_back(job, name, stripe, values):
-        is_total = name in job.exchange.duties[stripe].followers
+    def hold_back(name, shipment):
+        is_total = name in shipment.label.exchange.duties[shipment.land.args[2]].followers
         if name == "w4" and is_total and view(world).step < step:
-            world.workers["w3"].sidecar.lane.later(delay_s, once_decided, job, name, stripe, values)
+            world.workers["w3"].sidecar.lane.later(delay_s, once_decided, name, shipment)
         else:
-            ship(job, name, stripe, values)
+            ship(name, shipment)
 
-    exchanger._ship = hold_back
+    streams.ship = hold_back
     world.fault("w3", "holds stripes back")
     run_briskly_until(world, lambda: view(world).step == step)
     assert late.node.view.step < step

@@ -7,9 +7,9 @@ import pytest
 import torch
 
 import swarmfill
+from swarmfill.outer import consignor
 from swarmfill.outer.offers import Offers
 from swarmfill.torch import StreamingDiLoCo
-from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.schemes.streaming import PATIENCE_S, shares_of, wait_for
@@ -67,49 +67,45 @@ def long_steps(monkeypatch):
     monkeypatch.setattr(SyncPace, "sending", lambda *_: 5)
 
 
-@pytest.fixture(params=["in turn", "two in flight"])
+@pytest.fixture(params=["in turn", "deposited ahead"])
 def flight(request, monkeypatch):
-    if request.param == "two in flight":
-        monkeypatch.setattr(early, "LEAST_BYTES", 0)
+    if request.param == "deposited ahead":
+        monkeypatch.setattr(consignor, "LEAST_BYTES", 0)
 
 
-def test_offers_are_given_while_the_step_before_is_applied(configs, monkeypatch):
-    monkeypatch.setattr(early, "LEAST_BYTES", 0)
+def test_offers_are_deposited_while_the_step_before_is_applied(configs, monkeypatch):
+    monkeypatch.setattr(consignor, "LEAST_BYTES", 0)
     monkeypatch.setattr(SyncPace, "sending", lambda *_: 1)
     keep_in_lockstep(monkeypatch, 0)
-    monkeypatch.setattr(SyncPace, "passed_at", lambda *_: math.inf)
-    take, taken = early.EarlyOffers.take, []
-    monkeypatch.setattr(early.EarlyOffers, "take", lambda *a: noted(take(*a)))
+    put, deposited = consignor.Consignor.put, []
     trainers = [Trainer(dealt=False) for _ in range(2)]
 
-    def noted(given):
-        taken.extend([given.step] if given else [])
-        return given
+    def noted(self, sync, offer, now):
+        deposited.extend([(self, sync)] if offer[0] is not None else [])
+        put(self, sync, offer, now)
 
     def loop(index, worker):
         trainer = trainers[index]
-        synced, offers = trainer.replica._synced, trainer.replica._sync_thread._early
+        synced, own = trainer.replica._synced, trainer.replica._sync_thread._consignor
         apply = synced.apply
 
-        def once_the_next_is_given(*given):
-            wait_for(lambda: offers._given or not (3 <= synced.syncs < 6 and offers_counted()))
+        def once_the_next_is_deposited(*given):
+            wait_for(lambda: not 3 <= synced.syncs < 6 or (own, synced.syncs + 1) in deposited)
             return apply(*given)
 
-        def offers_counted():
-            return offers._next.syncs or offers.working.locked()
-
-        synced.apply = once_the_next_is_given
+        synced.apply = once_the_next_is_deposited
         for _ in range(10):
             trainer.step(worker, index)
 
+    monkeypatch.setattr(consignor.Consignor, "put", noted)
     together(configs, [each.replica for each in trainers], loop)
-    assert taken
+    assert sum(4 <= sync <= 6 for _, sync in deposited) == 6, "an offer has travelled twice"
     for index in 0, 1:
         assert trainers[0].counts[:10, index].tolist() == pytest.approx(range(1, 11), rel=0.02)
 
 
 def test_a_sync_that_waits_holds_its_offer_and_no_copy_of_its_part(configs, monkeypatch):
-    monkeypatch.setattr(early, "LEAST_BYTES", 0)
+    monkeypatch.setattr(consignor, "LEAST_BYTES", 0)
     keep_in_lockstep(monkeypatch, 0)
     trainer, stalled, released = Trainer(dealt=False), threading.Event(), threading.Event()
     synced, copies = trainer.replica._synced, []

@@ -481,7 +481,8 @@ class Node:
             reason = f"{size_bytes:,} bytes are not a whole number of {units}"
         elif view and slots:
             lengths = {len(each.payload) for each in contribution.offers if each}
-            if not (view.is_striped(size_bytes) and (contribution.flaw or lengths == {size_bytes})):
+            is_filled = contribution.flaw or lengths == {size_bytes}
+            if not (is_filled and view.is_striped(slots.size_bytes)):
                 reason = f"its slots hold no offers of {size_bytes:,} bytes for a sum in stripes"
         if reason:
             self.context.outputs.append(events.Rejected(contribution.step, reason))

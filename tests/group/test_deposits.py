@@ -1,0 +1,144 @@
+"""Deposits: where they go, what an owner keeps of them, and their sums on real streams."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits, events, tree
+from swarmfill.group.allreduce import depot, stripes
+from swarmfill.group.allreduce.deposits import Consignment, Deposits
+from swarmfill.group.allreduce.depot import Stock
+from swarmfill.group.events import MAX_DEPOSITS, Deposit
+from swarmfill.group.exchange import Dispatch, Routes
+from swarmfill.group.io import exchanger
+from swarmfill.group.log.records import Member, genesis
+from swarmfill.group.messages import Crate, Manifest, StripePlan
+from tests.group.striped import VALUES, play
+
+SLOTS = 13
+OFFER_BYTES = 4 * VALUES // SLOTS
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_an_owner_expects_just_the_stripes_that_are_deposited_with_it(seed):
+    chance = random.Random(seed)
+    sizes = [chance.choice([1, 1, 2, 5, 20]) for _ in range(chance.randint(1, 4))]
+    regions = {f"r{r}w{n}": f"r{r}" for r, size in enumerate(sizes) for n in range(size)}
+    members = {name: Member(name, 1, name, region) for name, region in regions.items()}
+    view = genesis(members["r0w0"], events.Found(0, "mean", 1, 0))
+    view = replace(view, slots=tuple(regions), trees=tree.refill({}, regions), members=members)
+    givers = [name for name in regions if name == "r0w0" or chance.random() < 0.7]
+    owners = [name for name in givers if name == "r0w0" or chance.random() < 0.8]
+    everybody = bits.pack((1 << len(regions)) - 1)
+    giving = bits.pack(sum(1 << view.slots.index(name) for name in givers))
+    terms = 1 << 22, everybody, giving, stripes.shares(view, owners, {})
+    plan = StripePlan(0, (0, (0, "r0w0"), 0), "r0w0", *terms, offer_bytes=1 << 22)
+    sent = {
+        (name, to.name, stripe)
+        for name in givers
+        for to, own in stripes.routes(view, plan, name).owners.items()
+        for stripe in own
+    }
+    assert sent == {
+        (sender, name, stripe)
+        for name in regions
+        for stripe, duty in enumerate(stripes.duties(view, plan, name))
+        for sender in duty.depositors
+    }
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_owner_ends_up_with_its_stripes_whichever_manifests_are_lost_or_late(seed):
+    chance, me = random.Random(seed), Member("me", 1, "me", "")
+    held, consignment, stock = Deposits(), Consignment(b"key"), Stock(b"run", b"key")
+    told, sent, owned = [], [], ()
+    for _ in range(80):
+        held.put(Deposit(chance.randrange(24), 1.0, bytes(32) * (chance.random() < 0.8)))
+        if chance.random() < 0.2:
+            owned = chance.sample(range(8), chance.randint(1, 8))
+        dispatch = Dispatch(b"run", me, Routes(32, 4, {}, False), held.deposits(None))
+        sent += consignment.update(dispatch, owned)[0]
+        depot.check(consignment.manifest, 4, 32)
+        told.append(consignment.manifest)
+        stock.relist(chance.choice(told[-4:]))
+    stock.relist(consignment.manifest)
+    pieces = [(crate.ticket, stripe) for crate in sent for stripe in crate.stripes]
+    assert len(pieces) == len({*pieces}), "a stripe has travelled twice"
+    for crate in sent:
+        for stripe in crate.stripes:
+            stock.land(crate.sink, stripe, crate.ticket)
+    assert len(dispatch.deposits) <= MAX_DEPOSITS
+    for ticket in {crate.ticket for crate in sent}:
+        kept = {stripe for _, landed in stock.crates(ticket) for stripe in landed}
+        assert kept >= {*owned} if ticket in [d.ticket for d in dispatch.deposits] else not kept
+
+
+@pytest.mark.parametrize(
+    "crates",
+    [
+        [Crate(1, 1, 1.0, 32, 4, (8,))],
+        [Crate(1, 1, 1.0, 32, 6, (0,))],
+        [Crate(1, 1, 1.0, 1 << 50, 4, (0,))],
+        [Crate(1, 1, 1.0, 32, 4, (0,)), Crate(2, 1, 1.0, 32, 4, (0,))],
+        [Crate(1, 1, 1.0, 32, 4, (0,)), Crate(2, 1, 1.0, 32, 32, (0,))],
+        [Crate(n + 1, n, 1.0, 32, 4, (0,)) for n in range(MAX_DEPOSITS + 1)],
+    ],
+)
+def test_a_manifest_that_asks_for_more_memory_than_deposits_need_is_refused(crates):
+    with pytest.raises(ProtocolError):
+        depot.check(Manifest(b"", 1, tuple(crates), {}), 4, 1 << 30)
+
+
+def deposit_ahead(worker, guess):
+    """With each gradient it deposits the next, with the values that it would `guess`, or none."""
+    submit, held = worker.service.submit, {}
+
+    def put(step, value):
+        for slot in range(SLOTS * step, SLOTS * step + SLOTS):
+            # Only the first few fit beside the present step's.
+            if held.get(slot) != value and (
+                value is None or len(held) < MAX_DEPOSITS or slot in held
+            ):
+                values = b"" if value is None else np.full(VALUES // SLOTS, value, "f").tobytes()
+                held.pop(slot, None)
+                held.update({} if value is None else {slot: value})
+                submit(Deposit(slot, worker.number, values))
+
+    def drawn(command):
+        if not isinstance(command, events.Contribute):
+            return submit(command)
+        for step in {slot // SLOTS for slot in held} - {command.step}:
+            put(step, None)
+        put(command.step, worker.number)
+        slots = events.Slots(SLOTS * command.step, SLOTS, OFFER_BYTES)
+        submit(msgspec.structs.replace(command, payload=b"", digest=b"", slots=slots))
+        return put(command.step + 1, guess(command.step + 1))
+
+    worker.service.submit = drawn
+
+
+def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(tmp_path, monkeypatch):
+    begin, plans = exchanger.Exchanger._begin, set()
+
+    def note(self, exchange):
+        plan = exchange.plan
+        plans.update([(plan.round, plan.is_hopeful)] if plan.offer_bytes else [])
+        begin(self, exchange)
+
+    async def story(group, workers):
+        deposit_ahead(workers[0], lambda step: 1)
+        deposit_ahead(workers[1], lambda step: 2 if step % 4 else 99)
+        deposit_ahead(workers[2], lambda step: 3 if step % 3 else None)
+        deposit_ahead(workers[3], lambda step: 4)
+        deposit_ahead(workers[4], lambda step: 5)
+        await group.until(lambda: sum(is_hopeful for _, is_hopeful in plans) > 8)
+        workers[3].kill()
+        for _ in range(3):
+            await group.train([*workers[:3], workers[4]])
+
+    monkeypatch.setattr(exchanger.Exchanger, "_begin", note)
+    play(tmp_path, story)
