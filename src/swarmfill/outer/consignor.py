@@ -20,8 +20,8 @@ from swarmfill.updates import gradients
 
 LEAST_BYTES = 256 << 10
 """Smaller offers wait for their commits, since round trips make up nearly all of their time."""
-_MOST_SYNCS = 5
-"""In a step of such larger ones. A fault has all its totals sent again."""
+_ENOUGH_SYNCS, _STEP_BYTES = 5, 192 << 20
+"""A step has more syncs only within this size, since a fault has all its totals sent again."""
 
 Weighted = tuple[Rows | None, float]
 
@@ -44,10 +44,9 @@ class Consignor:
         """`make` is `gradients.deposit` for this run."""
         self.offer_bytes, self._make, self._tell = offer_bytes, make, tell
         self.is_ahead = offer_bytes >= LEAST_BYTES
-        self.most_syncs = schedule.most_syncs(offer_bytes)
+        fitting = max(_ENOUGH_SYNCS, _STEP_BYTES // offer_bytes)
+        self.most_syncs = min(schedule.most_syncs(offer_bytes), fitting)
         """In one step of the group."""
-        if self.is_ahead:
-            self.most_syncs = min(self.most_syncs, _MOST_SYNCS)
         self.uplink = Uplink(schedule)
         self.period_s = 0.0
         """From one sync to the next, or 0 if trainers wait for the sums."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar, cast
 
@@ -102,13 +103,25 @@ def contribution(
     return msgspec.structs.replace(bare, note=note)
 
 
+def private_memory(size_bytes: int) -> memoryview:
+    return shortage.patiently(lambda: np.empty(size_bytes, np.uint8)).data
+
+
 def deposit(
-    slot: int, offer: Any, weight: float, reduction: events.Reduction, take: Take
+    slot: int, rows: NDArray[np.uint8], weight: float, reduction: events.Reduction, take: Take
 ) -> tuple[events.Deposit, float]:
-    """With its peak. One that is not finite has no payload."""
-    bare = _without_note(offer, weight, 0, reduction, 0.0, take)
-    peak = np.inf if bare.flaw else bare.peak
-    return events.Deposit(slot, bare.weight, bare.payload, digest=bare.digest), peak
+    """With its peak. One that is not finite has no payload.
+
+    Rows that fill what `take` gave are not copied. If they change, the sum's marks do not cancel.
+    """
+    payload = rows.reshape(-1).data
+    if not (peak := peaks.peak(payload, reduction)) < _LARGEST / weight:
+        return events.Deposit(slot), np.inf
+    if isinstance(rows.base, memoryview | ctypes.Array) and len(rows.base) == len(payload):
+        values = memoryview(rows.base).cast("B")
+    else:
+        np.copyto(np.asarray(values := take(len(payload))), np.asarray(payload))
+    return events.Deposit(slot, weight, cast(bytes, values), digest=records.digest(values)), peak
 
 
 def drawn(slots: events.Slots, offers: Sequence[tuple[float, float]]) -> events.Contribute:

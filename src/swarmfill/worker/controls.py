@@ -16,10 +16,12 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.errors import WorkerClosed
 from swarmfill.group import events
 from swarmfill.net.credentials import Credentials
+from swarmfill.updates.gradients import private_memory
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.meter import TrainingMeter
 
+_SHARED_BYTES = 1 << 20
 _NOTICED = "A notice of preemption has come while this worker waits for its data"
 
 
@@ -66,7 +68,8 @@ class Controls:
 
     def take_memory(self, size_bytes: int) -> memoryview:
         """For a deposit, which then reaches the sidecar with no further copy."""
-        return self._engine.sidecar.take(size_bytes)
+        take = self._engine.sidecar.take if size_bytes >= _SHARED_BYTES else private_memory
+        return take(size_bytes)
 
     def deposit(self, deposit: events.Deposit) -> None:
         """Fills or empties a slot, for a later commit to draw on. Safe from any thread."""

@@ -17,7 +17,9 @@ def peak(payload: bytes | memoryview, reduction: Reduction) -> float:
         # A NaN carries through `min` and `max`, which need no temporary array.
         return float(np.maximum(-values.min(initial=0), values.max(initial=0)))
     top = TOP_CODES[reduction]
-    return float(np.abs(scales(rows(payload, reduction))).max(initial=0)) * top / 2
+    # Magnitudes are in the order of their bits, and a NaN's come after all.
+    bits = rows(payload, reduction)[:, :SCALE_BYTES].view("<u2")[:, 0] & 0x7FFF
+    return float((np.uint32(bits.max(initial=0)) << np.uint32(16)).view(np.float32)) * top / 2
 
 
 def rows(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.uint8]:

@@ -24,6 +24,8 @@ from swarmfill.net import forks, frames
 
 _SPARE_TAKES = 4
 """A free buffer that this many calls of `take` have not used goes back to the system."""
+_SMALL_BYTES, _SMALL_SPARE_TAKES = 256 << 20, 16
+"""A small one is kept for longer, whatever is asked for. Streaming's sizes and numbers vary."""
 
 
 Loan = tuple[int, int, tuple[int, ...]]
@@ -67,9 +69,12 @@ class MemoryLender:
         fitting = [each for each in free if size_bytes <= _room(each.memory) <= 2 * size_bytes]
         fitting = [each for each in fitting if not each.forked]
         chosen = max(fitting, key=lambda each: each.taken, default=None)
-        for each in free:
-            spare = each in fitting and self._takes - each.taken <= _SPARE_TAKES
-            if each is not chosen and not spare:
+        for each in [*self._buffers]:
+            is_small = _room(each.memory) <= _SMALL_BYTES and not each.forked
+            most_takes = _SMALL_SPARE_TAKES if is_small else _SPARE_TAKES * (each in fitting)
+            if each not in free:
+                each.taken = self._takes - 1 if is_small else each.taken
+            elif each is not chosen and self._takes - each.taken > most_takes:
                 self._buffers.remove(each)
                 _discard(each)
         try:

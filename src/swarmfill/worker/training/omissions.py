@@ -45,7 +45,7 @@ class Omissions:
         """Once for a spell of such steps. A trainer that declares one expects it, as with fp16."""
         text = "Step %d leaves out the gradient of %s, which is not finite or would overflow."
         if declared := [name for name in stepped.declared if name != self._name]:
-            log.debug(text, stepped.step, ", ".join(declared))
+            log.debug("Step %d has no values from %s.", stepped.step, ", ".join(declared))
         names = stepped.nonfinite.keys() - {*stepped.declared, self._name}
         if names - self._named or (names and stepped.step % _NAME_AGAIN_STEPS == 0):
             log.warning(text, stepped.step, ", ".join(sorted(names)))

@@ -58,6 +58,7 @@ class StreamingSyncThread(SyncThread):
         self._missed: list[int] = []
         self._has_synced = False
         """The group's last step has carried offers, so that the next is likely to."""
+        synced.take_memory = core.controls.take_memory
         core.controls.watch_deposits(self._consignor.departed.append)
         self._take_length()
 

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
 import torch
@@ -25,6 +25,7 @@ from swarmfill.torch.device.ring import Ring
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
 from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.updates import gradients
 
 _PIECE_VALUES = 1 << 17
 _SPARE_COPIES = 2
@@ -71,6 +72,8 @@ class Synced(OuterState):
         """The syncs at which a trainer with no sampler drops its work, if it misses them."""
         self._offers: dict[int, Offer[torch.Tensor]] = {}
         """By sync, this worker's latest."""
+        self.take_memory: Callable[[int], memoryview] = gradients.private_memory
+        """For an offer's rows. The sync thread gives memory that its sidecar can read."""
         self.syncs_in_step = 1
         self._spares: list[torch.Tensor] = []
         self.ring: Ring | None = None
@@ -224,7 +227,7 @@ class Synced(OuterState):
         hashes = None
         if self.arrays:
             shape = self.rows, self.rule.quantizer.row_bytes
-            rows: Rows = shortage.patiently(lambda: np.empty(shape, np.uint8))
+            rows: Rows = np.ndarray(shape, np.uint8, self.take_memory(math.prod(shape)))
             rows[blocks_in(len(copy)) :] = 0
             live = memory.array_of(copy)
             hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits, flipped)
