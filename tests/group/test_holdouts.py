@@ -147,11 +147,11 @@ def limits(slack_s=None, needs_s=None):
     return Limits(0.8, slack_s, 0.0, lambda _: 1, needs_s or {})
 
 
-def waited(seconds, is_fresh=True, owners=(), peers="xyz", is_cold=False, is_still=False, **given):
+def waited(seconds, is_fresh=True, owners=(), peers="xyz", is_near=True, is_still=False, **given):
     deadlines, edges = Deadlines(0.0), frozenset(("slow", name) for name in peers)
     for tick in range(round(10 * seconds) + 1):
         found = Holdouts({"slow": tick / 10 * is_fresh}, edges, edges if is_still else frozenset())
-        deadlines.look(tick / 10, found, True, lambda _: is_cold)
+        deadlines.look(tick / 10, found, True, lambda _: is_near)
     return deadlines.overdue(found, owners, limits(**given))
 
 
@@ -166,8 +166,8 @@ def test_an_owner_first_loses_only_its_stripes_unless_that_cannot_help():
     assert waited(0.9, owners=["slow"], needs_s={"slow": 2.0}) == Overdue(["slow"], ["slow"])
 
 
-@pytest.mark.parametrize("edges", [{"is_cold": True}, {"peers": "x"}])
-def test_cold_edges_or_a_lone_one_hardly_accuse_an_owner_unless_they_stand_still(edges):
+@pytest.mark.parametrize("edges", [{"is_near": False}, {"peers": "x"}])
+def test_far_edges_or_a_lone_one_hardly_accuse_an_owner_unless_they_stand_still(edges):
     assert not waited(3.0, owners=["slow"], **edges).owners
     assert waited(3.4, owners=["slow"], **edges).owners == ["slow"]
     assert waited(0.9, owners=["slow"], is_still=True, **edges).owners == ["slow"]

@@ -6,7 +6,7 @@ import statistics
 from collections.abc import Iterable
 
 from swarmfill.group.context import Context
-from swarmfill.group.link_times import CRAWLING_S, DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
+from swarmfill.group.link_times import CRAWLING_S, MAX_REPORTED, NOTABLE_S, UP, Times
 from swarmfill.group.log.records import View
 
 _SLOWER, _FAR_SLOWER = 1.5, 3.0
@@ -21,17 +21,13 @@ def is_warm(view: View, name: str) -> bool:
 
 
 def low_rates(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:
-    """In stripes: the bytes a second of links far slower than most. They only move shares.
+    """In stripes: the bytes a second of uplinks that are full, and far slower than most.
 
-    While one member sends slowly, the others get the total slowly whatever their links.
+    The way down says nothing, since one slow owner makes its whole cell get the total slowly.
     """
-    times = _times(context, direct)
-    for way in UP, DOWN:
-        seconds = {name: each[way] * size_bytes for name, each in times.items()}
-        least_s = _SLOWER * _usual_s(context, seconds)
-        if found := {name: size_bytes / s for name, s in seconds.items() if s > least_s}:
-            return found
-    return {}
+    seconds = {name: each[UP] * size_bytes for name, each in _times(context, direct).items()}
+    least_s = _SLOWER * _usual_s(context, seconds)
+    return {name: size_bytes / s for name, s in seconds.items() if s > least_s}
 
 
 def by_tree(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:

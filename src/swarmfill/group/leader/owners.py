@@ -42,14 +42,11 @@ class Owners:
         if plan.fresh or any(plan.renewed) or not before or _seats(before) != _seats(self._layout):
             self._cold_sums = _COLD_SUMS
 
-    def is_cold(self, edge: Edge) -> bool:
-        """Within a cell everybody sends to every owner, and a round trip costs next to nothing."""
-        context = self._context
-        if not self._layout or not self.are_cold:
-            return False
-        homes, members = self._layout.homes, context.view.members
+    def is_near(self, edge: Edge) -> bool:
+        """Such an edge is never cold, since everybody sends to every owner of its cell."""
+        homes, members = self._layout.homes if self._layout else {}, self._context.view.members
         regions = {members[end].region for end in edge if end in members}
-        return homes.get(edge[0]) is not homes.get(edge[1]) or len(regions) > 1
+        return homes.get(edge[0]) is homes.get(edge[1]) and len(regions) == 1
 
     def end_sum(self, late: set[str]) -> None:
         """An owner that is `late` twice in a row is unseated. If over half are unfit, the earliest
