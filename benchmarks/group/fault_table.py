@@ -13,8 +13,11 @@ import dataclasses
 import gc
 import itertools
 import logging
+import random
 import statistics
 from collections.abc import Callable
+
+import numpy as np
 
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
@@ -120,6 +123,23 @@ def unequal(world: World) -> list[str]:
     return [name for name in throttle(world, rates) if rates[name] < 2]
 
 
+def rented(world: World) -> list[str]:
+    """Links as uneven as those of 160 rented machines. One host in twenty keeps stalling."""
+    chance, needed = random.Random(0), needed_gbps(world)
+    times_needed = np.interp(
+        [chance.random() for _ in world.workers], [0, 0.1, 0.5, 0.9, 1], [0.7, 2.5, 5.1, 8, 10]
+    )
+    rates = dict(zip(world.workers, needed * times_needed, strict=True))
+
+    def stall(name: str) -> None:
+        world.pause(name, chance.uniform(0.02, 0.2))
+        world.timeline.later(chance.uniform(0.2, 0.5), stall, name)
+
+    for name in [*world.workers][7::20]:
+        stall(name)
+    return [name for name in throttle(world, rates) if rates[name] < 2 * needed]
+
+
 def then_death(world: World, names: list[str]) -> list[str]:
     spared = {*names, *world.checker.latest.standbys}
     dead = next(name for name in reversed(far_regions(world)[0]) if name not in spared)
@@ -185,6 +205,8 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "slowest+death": lambda world: then_death(world, slowest(world)),
     "unequal": unequal,
     "unequal+death": lambda world: then_death(world, unequal(world)),
+    "rented": rented,
+    "rented+death": lambda world: then_death(world, rented(world)),
     "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
     "death": death,
     "leader-death": lambda world: death(world, leader(world)),

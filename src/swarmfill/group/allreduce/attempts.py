@@ -212,7 +212,8 @@ class Attempts:
                     context.link_times.note(context.me.name, way, seconds, exchange.plan.length)
             if headway.summed:
                 context.summed = headway.summed
-                context.link_times.sent_rate = headway.rate
+                if exchange.contribution:
+                    context.link_times.sent_rate = headway.rate
                 self.holders |= context.topology.mask(context.me.name) if context.ranked else 0
 
     def tallies(self, peers: Iterable[Peer]) -> list[Tally]:

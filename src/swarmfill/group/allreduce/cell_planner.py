@@ -20,6 +20,10 @@ _PRESSING, _CLEAR_GAIN = 0.6, 0.25
 """Rates are measured roughly. They call for a new deal only if the updates would take the first
 share of that owner's link, or its time would fall to the second."""
 
+_MOST_USUAL = 3
+"""If trainers do not wait, no link counts as more than so many usual ones. A rate that is wrong or
+out of date would otherwise make a hot spot."""
+
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
 
@@ -42,6 +46,9 @@ class CellPlanner:
 
     def plan(self, view: View, candidates: Collection[str], rates: Mapping[str, float]) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
+        if self.needed_rate and rates:
+            most = _MOST_USUAL * statistics.median(rates.values())
+            rates = {name: min(rate, most) for name, rate in rates.items()}
         basis = view.slots, view.trees, {*candidates}, dict(rates)
         if not self._last or self._last[0] != basis:
             self._last = basis, self._plan_anew(view, candidates, rates)

@@ -49,18 +49,19 @@ class Owners:
         return homes.get(edge[0]) is homes.get(edge[1]) and len(regions) == 1
 
     def end_sum(self, late: set[str]) -> None:
-        """An owner that is `late` twice in a row is unseated. If over half are unfit, the earliest
-        get their stripes back, or the rest would have too many."""
+        """An owner that is `late` twice in a row is unseated. If over half of a region is unfit, the
+        earliest get their stripes back, or the rest would have too many."""
         late &= self._layout.owners.keys() if self._layout else set()
         self.unseat(sorted(late & self._late))
         self._late = late
-        now, most = self._context.clock.now, max(len(self._context.view.slots) // 2, 2)
         self._sums, self._cold_sums = self._sums + 1, max(self._cold_sums - 1, 0)
-        self._summed_at = now
-        for place, name in enumerate(sorted(self.unfit, key=self.unfit.__getitem__)[::-1]):
-            at, sums = self.unfit[name]
-            if place >= most or (at <= now and sums <= self._sums):
-                del self.unfit[name]
+        self._summed_at = now = self._context.clock.now
+        ended = [name for name, (at, n) in self.unfit.items() if at <= now and n <= self._sums]
+        for names in self._context.view.trees.values() if self.unfit else ():
+            unfit = sorted(filter(self.unfit.__contains__, names), key=self.unfit.__getitem__)
+            ended += unfit[: -max(len(names) // 2, stripes.FEW)]
+        for name in ended:
+            self.unfit.pop(name, None)
 
 
 def _seats(layout: stripes.StripeLayout) -> list[object]:
