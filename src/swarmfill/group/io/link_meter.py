@@ -8,7 +8,7 @@ from __future__ import annotations
 import itertools
 import time
 from collections import deque
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 
 from swarmfill.group.allreduce.cells import MAX_SEATS
 from swarmfill.group.io.step_streams import Inbound, Outbound
@@ -27,15 +27,19 @@ _OVERFLOW_SHARE = 0.03
 
 class LinkMeter:
     def __init__(self) -> None:
+        self._sampled_at = time.monotonic()
+        self._delivered_bytes: dict[bytes, int] | None = None
+        self._received_bytes: dict[bytes, int] = {}
+        """Both are by the streams' key."""
+        self.begin()
+
+    def begin(self) -> None:
+        """A sum has ended, so what was measured before counts no more."""
         self.rate = 0
         """The most bytes a second that it has sent. It sends its own gradient as fast as it can."""
         self._up_rate = self._down_rate = 0.0
         self._down_bytes = self._full_samples = 0
         self._full_rates: deque[float] = deque(maxlen=_FALLEN_SAMPLES)
-        self._sampled_at = time.monotonic()
-        self._delivered_bytes: dict[bytes, int] | None = None
-        self._received_bytes: dict[bytes, int] = {}
-        """Both are by the streams' key."""
         self._counts_when_filled: tuple[int, int] | None = None
         """The bytes delivered and resent when the link was first seen to be full."""
         self._is_overflowing = False
@@ -46,11 +50,11 @@ class LinkMeter:
 
     def sample(
         self,
-        fans: Sequence[Collection[Outbound]],
+        busiest: Iterable[Outbound],
         outbound: Collection[Outbound],
         inbound: Iterable[Inbound],
     ) -> None:
-        """Each of the `fans` has streams that send at the same time, the busiest first."""
+        """The `busiest` are those that carry its own values, the most first."""
         now, earlier = time.monotonic(), self._delivered_bytes
         took_s, self._sampled_at = max(now - self._sampled_at, SAMPLE_S), now
         before = self._received_bytes
@@ -65,8 +69,8 @@ class LinkMeter:
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
         # An owner's many edges to other cells carry little, and are idle even if its link is full.
-        busiest = ([*itertools.islice(fan, MAX_SEATS)] for fan in fans)
-        if up_bytes and any(2 * sum(e.is_backlogged for e in fan) > len(fan) for fan in busiest):
+        busiest = [*itertools.islice(busiest, MAX_SEATS)]
+        if up_bytes and 2 * sum(each.is_backlogged for each in busiest) > len(busiest):
             resent_bytes = sum(each.resent_bytes for each in outbound)
             self._note_resends(sum(self._delivered_bytes.values()), resent_bytes)
             self._full_samples += 1
