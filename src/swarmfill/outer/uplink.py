@@ -22,7 +22,9 @@ class Uplink:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
         self.is_thin = False
-        self._took_s, self._left_at = 0.0, -math.inf
+        self._left_at = -math.inf
+        self._times_s: tuple[float, ...] = 0.0, 0.0, 0.0
+        """How long the last offers took to leave."""
         self._unshipped: dict[int, float] = {}
         """By sync, when its offer was deposited. The trainer reads it, so it never changes."""
         self._chosen: set[int] = set()
@@ -39,20 +41,26 @@ class Uplink:
         self._unshipped = self._unshipped | {sync: now}
 
     def withdrawn(self, sync: int) -> None:
-        self._unshipped = {n: at for n, at in self._unshipped.items() if n != sync}
+        if self.is_thin and sync in self._unshipped and sync in self._chosen:
+            self._times_s = *self._times_s[1:], _MARGIN * self._took_s  # It was too late.
+        self._forget(sync)
 
     def shipped(self, sync: int, took_s: float, period_s: float, now: float) -> None:
         if sync in self._unshipped:
-            self.withdrawn(sync)
-            self._took_s, self._left_at = took_s, now
+            self._forget(sync)
+            self._times_s, self._left_at = (*self._times_s[1:], took_s), now
             self.is_thin &= _MARGIN * took_s > max(period_s, _LEAST_PERIOD_S) and bool(period_s)
 
     def missed(self, sync: int, deposited: Collection[int], period_s: float, now: float) -> None:
         """That sync has taken place without the offer that was deposited for it."""
+        if self.is_thin or not period_s:
+            return
+        took_s = self._times_s[-1]
         if sync in self._unshipped:
-            self._took_s = max(self._took_s, 2 * (now - self._busy_since(now)), 2 * period_s)
-        if not self.is_thin and period_s and self._took_s > max(period_s, _LEAST_PERIOD_S):
+            took_s = max(took_s, now - self._busy_since(now), 2 * period_s)
+        if took_s > max(period_s, _LEAST_PERIOD_S):
             self.is_thin, self._chosen = True, {*deposited} - self._unshipped.keys()
+            self._times_s = 0.0, 0.0, took_s
 
     def relax(self) -> None:
         """For a worker whose trainer takes no further step, and so can choose no offer."""
@@ -82,6 +90,13 @@ class Uplink:
         sync = max(in_time or allowed[-1:], key=lambda each: unsent_steps(schedule.part(each)))
         self._chosen = {each for each in self._chosen if each > sync - schedule.parts} | {sync}
         return [sync]
+
+    @property
+    def _took_s(self) -> float:
+        return max(self._times_s)
+
+    def _forget(self, sync: int) -> None:
+        self._unshipped = {n: at for n, at in self._unshipped.items() if n != sync}
 
     def _busy_since(self, now: float) -> float:
         return max(min(self._unshipped.values(), default=now), self._left_at)

@@ -23,8 +23,7 @@ NEAR_S = 1.5
 pace is never stale, a joiner soon has its rank, and the core takes nobody for a straggler."""
 _LEAST_PERIOD_S = 0.1
 """With shorter steps, the clock says nothing of where the other trainers are."""
-_LEAST_OF_LAST = 0.75
-"""A step has room for at least this share of the syncs of the one before."""
+_REMEMBERED_SUMS = 16
 
 _SPARED_OVERLAP = 1 / 5
 """The lag up to which latecomers are waited for. The rest is kept for faults."""
@@ -42,7 +41,7 @@ class SyncPace(Stopwatch):
         self._heard_at = self._sent_at = now
         self._first_due_at = self._earliest_due_at = now
         """When the median trainer reaches the first of them, and the least time that any gets."""
-        self._sums_s: deque[float] = deque(maxlen=3)
+        self._sums_s: deque[float] = deque(maxlen=_REMEMBERED_SUMS)
         self._ready_at = now + GRACE_S if founding else now
         """When the sync thread answers for a trainer that is not waited for."""
 
@@ -72,14 +71,15 @@ class SyncPace(Stopwatch):
         """Takes part in a step whose last sync is `steps_left` away.
 
         Gives how many further syncs should be due when that step ends, or None if the trainer
-        hangs. It goes by the quickest of the last few steps, since a fault's delay does not recur.
+        hangs. It goes by the quickest recent step. With too few syncs, another step soon follows.
+        With too many, the links stand idle until the last is due.
         """
         self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left)
         if not step_s:
             return None
-        due = math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s))
-        # Otherwise long and short steps alternate, and each needs fresh memory for its sum.
-        return max(due, math.floor(_LEAST_OF_LAST * self.syncs))
+        return max(
+            math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s)), 0
+        )
 
     def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: int) -> None:
         """The group has made a step of so many syncs, with each member's `timing` of its first."""
