@@ -8,6 +8,7 @@ of its rate, and delays and drops the messages that cross it.
 import dataclasses
 import math
 
+from swarmfill.group.link_times import NOTABLE_S
 from swarmfill.lab.simulator import exchanger
 from swarmfill.lab.simulator.network import Network
 
@@ -15,7 +16,7 @@ _PACKET_BYTES, _RETRANSMISSION_S = 1400, 0.28
 _OPENING_ROUND_TRIPS, _FIRST_WINDOW_BYTES, _KEPT_S = 6, 14_000, 60.0
 _QUEUE_S, _OVERFLOWING_SHARE, _OVERFLOWING_LOSS = 0.065, 0.85, 0.03
 _LEAST_SEEN = 0.4
-"""The share of its rate that a link may show in one sum."""
+"""The share of its rate that a link may show in a sum that does not fill it."""
 
 
 class WideNetwork(Network):
@@ -96,5 +97,5 @@ class Exchanger(exchanger.Exchanger):
     def _measure(self, length: int) -> tuple[int, tuple[float, float]]:
         network = self._world.network
         up, down = (rate / network.scale for rate in network.rates(self._sidecar.host.name))
-        seen = up * self._world.chance.uniform(_LEAST_SEEN, 1)
+        seen = up if length / up > NOTABLE_S else up * self._world.chance.uniform(_LEAST_SEEN, 1)
         return int(seen), (length / up, length / down) if network.is_metered else (0.0, 0.0)

@@ -60,20 +60,19 @@ class Detours:
         self._broken_s: dict[Edge, float] = {}
         self.avoid(context.view.apart)
 
-    def present(self, besides: Collection[Edge] = ()) -> Detour:
-        """Round the broken routes, and any `besides`."""
-        if not (self.broken or besides):
+    def present(self) -> Detour:
+        if not self.broken:
             return Detour()
         context, view = self._context, self._context.view
         regions = {name: region for region, names in view.trees.items() for name in names}
         heard = view.ranked.keys() & regions.keys()
         owning = {regions[name] for name in heard if name not in self._unfit}
         sizes = Counter(regions[name] for name in heard if regions[name] in owning)
-        return detour({*self.broken, *besides}, sizes, context.me.region)
+        return detour(self.broken, sizes, context.me.region)
 
-    def muted(self, besides: Collection[Edge] = ()) -> list[str]:
+    def muted(self) -> list[str]:
         trees = self._context.view.trees
-        return [name for region in sorted(self.present(besides).muted) for name in trees[region]]
+        return [name for region in sorted(self.present().muted) for name in trees[region]]
 
     def is_leader_deaf(self) -> bool:
         """The total cannot reach this worker's region."""

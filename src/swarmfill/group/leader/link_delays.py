@@ -12,6 +12,9 @@ from swarmfill.group.log.records import View
 _SLOWER, _FAR_SLOWER = 1.5, 3.0
 """Than the usual link, and than its siblings'. A link that is not both is never blamed."""
 
+_UNFIT = 1.8
+"""Times the usual link's time. One that needs longer would be dealt no stripes."""
+
 _COLD_STEPS, _ROUND_TRIPS = 8, 2
 """A newcomer's first sums time TCP's slow start. Later ones still need round trips on any link."""
 
@@ -20,14 +23,19 @@ def is_warm(view: View, name: str) -> bool:
     return view.ranked.get(name, view.step) + _COLD_STEPS <= view.step
 
 
-def low_rates(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:
-    """In stripes: the bytes a second of uplinks that are full, and far slower than most.
+def full_rates(context: Context, direct: Iterable[str]) -> dict[str, float]:
+    """In stripes: the bytes a second of the uplinks that have been full, and so shown their rates.
 
     The way down says nothing, since one slow owner makes its whole cell get the total slowly.
     """
-    seconds = {name: each[UP] * size_bytes for name, each in _times(context, direct).items()}
-    least_s = _SLOWER * _usual_s(context, seconds)
-    return {name: size_bytes / s for name, s in seconds.items() if s > least_s}
+    return {name: 1 / each[UP] for name, each in _times(context, direct).items() if each[UP]}
+
+
+def low_rates(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:
+    """Those of them that are far slower than most."""
+    rates = full_rates(context, direct)
+    least_s = _UNFIT * _usual_s(context, {name: size_bytes / rate for name, rate in rates.items()})
+    return {name: rate for name, rate in rates.items() if size_bytes / rate > least_s}
 
 
 def by_tree(context: Context, direct: Iterable[str], size_bytes: int) -> dict[str, float]:

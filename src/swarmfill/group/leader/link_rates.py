@@ -44,10 +44,12 @@ class LinkRates:
         return [name for name, rate in self.in_use.items() if 2 * rate < usual]
 
     def lower(self, rates: Mapping[str, float]) -> None:
-        """An owner that has slowed would otherwise keep its share until its old rate has faded."""
-        for name, rate in rates.items():
-            if 2 * rate < self.in_use.get(name, 0):
-                self.in_use[name] = self._seen[name] = rate
+        """Takes those of full links. An owner that has slowed would otherwise keep its share until
+        its old rate has faded. One fall corrects them all, or each would cost a deal."""
+        if any(2 * rate < self.in_use.get(name, 0) for name, rate in rates.items()):
+            for name, rate in rates.items():
+                if _STEADY * rate < self.in_use.get(name, 0):
+                    self.in_use[name] = self._seen[name] = rate
 
     def learn(self, rates: Mapping[str, float]) -> None:
         """Takes every member's rate in a sum, or 0 for one that has reported none."""
