@@ -200,6 +200,7 @@ typedef struct Stream {
     bool sends;
     atomic_bool flushing;             /* Its socket is locked, and `path` is from just before. */
     Path path;
+    double best_rate;                 /* As `revive_bbr` keeps it. */
     const Key *key;                   /* The client's, or the one that the server found. */
     const Key *(*find_key)(struct Stream *, const uint8_t *identity); /* Set on a server. */
 } Stream;

@@ -125,6 +125,14 @@ static PyObject *outlet_unacknowledged(Outlet *self, PyObject *unused) {
     return PyLong_FromUnsignedLongLong(unacknowledged_bytes(&self->end.threads));
 }
 
+static PyObject *outlet_revive(Outlet *self, PyObject *unused) {
+    if (!require_own(self->end.threads.generation)) return NULL;
+    pthread_mutex_lock(&self->end.threads.sockets_lock);
+    for (Socket *sock = self->end.threads.sockets; sock; sock = sock->next) revive_bbr(sock->fd, &((Stream *)sock)->best_rate);
+    pthread_mutex_unlock(&self->end.threads.sockets_lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *outlet_path(Outlet *self, PyObject *unused) {
     unsigned long long delivered = 0, resent = 0, rtt_sum_us[2] = {0}, busy[2] = {0}, least_us = UINT32_MAX;
     if (!require_own(self->end.threads.generation)) return NULL;
@@ -158,7 +166,7 @@ static void outlet_dealloc(Outlet *self) {
 
 static PyMethodDef methods[] = {END_METHODS, METHOD(outlet, ship, METH_VARARGS), METHOD(outlet, steer, METH_VARARGS),
                                 METHOD(outlet, recall, METH_VARARGS), METHOD(outlet, shipped, METH_NOARGS),
-                                METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
+                                METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, revive, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
                                 METHOD(outlet, unacknowledged, METH_NOARGS),
                                 METHOD(outlet, pad, METH_VARARGS), {NULL}};
 TYPE(Outlet, outlet, .tp_methods = methods);

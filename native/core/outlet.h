@@ -55,6 +55,7 @@ struct tcp_info read_tcp(int fd);
 Path read_path(int fd);
 bool closes_when_idle(int fd);
 void restart_bbr(int fd);
+void revive_bbr(int fd, double *best_rate);
 bool is_recovering(int fd); /* From a timeout, which has left it next to no window. */
 void limit_unsent(int fd, int bytes);
 double retune(int fd, Tuning *tuning); /* Returns the stream's rate. */

@@ -8,7 +8,7 @@
 #endif
 
 enum { MIN_UNSENT_BYTES = 32 << 10, MAX_UNSENT_BYTES = 2 << 20, CAPPED_BYTES = 384 << 10 };
-enum { NEAR_US = 200, PROMPT_US = 2000, LATE_US = 8000 };
+enum { NEAR_US = 200, PROMPT_US = 2000, LATE_US = 8000, FAR_US = 15000, COLLAPSE = 8 };
 static const double CPU_BOUND_RATE = 500e6, SHORTEST_TURN_S = 0.001, LONGEST_TURN_S = 0.008;
 
 struct tcp_info read_tcp(int fd) {
@@ -63,17 +63,32 @@ double retune(int fd, Tuning *tuning) {
     return info.tcpi_delivery_rate;
 }
 
-/* BBR is made for a steady flow. It holds a burst to the rate at which the last one trailed off, and
-   every 10 s it all but stops for 0.2 s. A new start forgets both, and keeps the window. */
-void restart_bbr(int fd) {
+static void start_bbr_anew(int fd) {
     char name[17] = "";
-    if (read_tcp(fd).tcpi_unacked) return; /* It may be repairing a loss, and would forget the window to return to. */
     if (getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name, &(socklen_t){sizeof name - 1}) || strncmp(name, "bbr", 3)) return;
     /* A route may have given it an algorithm that this process could leave and not return to. */
     int trial = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
     bool allowed = trial >= 0 && !setsockopt(trial, IPPROTO_TCP, TCP_CONGESTION, name, strlen(name));
     if (trial >= 0) close(trial);
     if (allowed) set_congestion(fd, "reno"), set_congestion(fd, name);
+}
+
+/* BBR is made for a steady flow. It holds a burst to the rate at which the last one trailed off, and
+   every 10 s it all but stops for 0.2 s. A new start forgets both, and keeps the window. */
+void restart_bbr(int fd) {
+    /* It may be repairing a loss, and would forget the window to return to. */
+    if (!read_tcp(fd).tcpi_unacked) start_bbr_anew(fd);
+}
+
+/* BBR remembers a rate for ten round trips, which a far stream of short bursts may spend idle. The one
+   packet that it sends after a timeout then becomes its rate, which grows by a quarter in eight trips. */
+void revive_bbr(int fd, double *best_rate) {
+    struct tcp_info info = read_tcp(fd);
+    bool is_held = info.tcpi_min_rtt > FAR_US && (info.tcpi_notsent_bytes || info.tcpi_lost);
+    *best_rate = GREATER(*best_rate, (double)LESSER(info.tcpi_delivery_rate, info.tcpi_max_pacing_rate));
+    if (!is_held || info.tcpi_pacing_rate * COLLAPSE > *best_rate) return;
+    *best_rate /= 4; /* The path may really have slowed. */
+    start_bbr_anew(fd);
 }
 
 bool is_recovering(int fd) {

@@ -306,6 +306,9 @@ class Outlet(_End):
     def counters(self) -> tuple[int, int]:
         """Streams, and bytes sent."""
 
+    def revive(self) -> None:
+        """Starts BBR anew on far streams that it holds far below the rate that they have shown."""
+
     def unacknowledged(self) -> int:
         """Of the bytes sent, those that are still in this host's sockets."""
 

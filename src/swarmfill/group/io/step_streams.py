@@ -182,6 +182,8 @@ class Outbound:
         if self._is_awaited:
             arrived_bytes -= (flying_bytes := self._outlet.unacknowledged())
             self._waiting_bytes = flying_bytes + sum(size for _, size in self._unsent.values())
+        if self._waiting_bytes:
+            self._outlet.revive()
         is_still = self._waiting_bytes and arrived_bytes <= self._arrived_bytes
         self._still_s = self._still_s + min(now - self._looked_at, _LOOK_S) if is_still else 0.0
         self._arrived_bytes, self._looked_at = max(arrived_bytes, self._arrived_bytes), now
