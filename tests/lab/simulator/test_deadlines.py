@@ -1,19 +1,30 @@
 """Under streaming, a bad link or machine costs only its own work. The ledger checks every sum."""
 
 import contextlib
+import itertools
 import random
+from dataclasses import replace
 
 import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
+from swarmfill.group import bits
 from swarmfill.group.allreduce.tallies import Tallies
-from swarmfill.group.leader import detours
+from swarmfill.group.leader import deadlines, detours, remedies
 from swarmfill.group.leader.detours import Detours
+from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.leader.remedies import Remedies
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import assert_needs_its_rule, view
+from tests.lab.simulator.staging import (
+    assert_needs_its_rule,
+    group,
+    stable_standbys,
+    take_steps,
+    view,
+)
+from tests.lab.simulator.stripes import slow_down
 
 
 @contextlib.contextmanager
@@ -49,11 +60,128 @@ def test_whoever_keeps_missing_is_named_and_the_rest_never_wait(fault):
 
 
 @pytest.mark.parametrize("regions", ["aaaaaa", "ababab", "abcabcabc", "abcdefghij"])
-@pytest.mark.parametrize("fault", ["stop-and-go", "thin-uplink", "crawl", "black-hole"])
+@pytest.mark.parametrize(
+    "fault", ["stop-and-go", "thin-uplink", "crawl", "black-hole", "black-hole-into"]
+)
 def test_it_does_not_matter_how_many_regions_there_are(regions, fault):
-    if (regions, fault) != ("aaaaaa", "black-hole"):
+    # Between two equal regions, a hole into one is a hole out of the other.
+    if len({*regions}) > fault.count("hole") + fault.count("into"):
         with run(regions, overlap=33) as world:
             costs_only_its_own_work(world, fault, 20)
+
+
+@pytest.mark.parametrize("fault", ["stop-and-go", "thin-uplink", "crawl"])
+@pytest.mark.parametrize("hidden", ["w5", "w1 w3 w6 w7"])
+def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
+    hosts = [Host(f"w{n}", "ab"[n % 2], gbps=10) for n in range(8)]
+    hosts = [replace(each, nat=each.name) if each.name in hidden else each for each in hosts]
+    with streaming(hosts, 2_000_000, 33, 0) as world:
+        world.timeline.run(8)
+        costs_only_its_own_work(world, fault, 20)
+
+
+def test_a_black_hole_into_a_region_costs_only_its_own_work():
+    def story():
+        with run(sync_bytes=300_000, overlap=8) as world:
+            assert (
+                costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
+            )
+
+    left_out = lambda self: self.cut  # noqa: E731
+    assert_needs_its_rule(story, Remedies, "left_out", left_out)
+
+
+def test_under_two_cuts_the_region_that_cannot_count_is_named_with_both_routes():
+    def story():
+        with run("abcd" * 2, overlap=33) as world:
+            assert costs_only_its_own_work(world, "two-cuts", 12) == view(world).slow_links.keys()
+            assert len({frozenset(route) for route in view(world).apart}) == 2
+
+    assert_needs_its_rule(story, Inquiry, "parted", property(lambda _: []))
+
+
+@pytest.mark.parametrize(("regions", "blocked"), [("aaaaaabb", "ab"), ("abbbbbba", "ba")])
+def test_a_small_region_gives_way_to_a_large_one_even_if_it_has_the_leader(regions, blocked):
+    with run(regions, overlap=33) as world:
+        large, small = (fault_table.region(world, each) for each in blocked)
+        world.network.blocked |= {*itertools.product(large, small)}
+        world.timeline.run(14)
+        assert not any(world.workers[name].all_waits() for name in large)
+        assert last_syncs(world, 3) == [{*large}] * 3 and view(world).slow_links.keys() == {*small}
+
+
+def test_a_route_that_is_slow_is_gone_round_and_everybody_counts(monkeypatch):
+    monkeypatch.setattr(Remedies, "_stands_still", lambda *_: False)  # Real streams trickle.
+
+    def story():
+        with run("abc" * 5, 36_000_000, overlap=33) as world:
+            world.timeline.run(3)
+            usual_s, hosts = world.network.stream_s, world.network.hosts
+
+            def stream_s(a, b, size):
+                return usual_s(a, b, size) + 8.0 * ({hosts[a].region, hosts[b].region} == {*"bc"})
+
+            world.network.stream_s = stream_s
+            world.timeline.run(7)
+            assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
+            assert last_syncs(world, 1) == [{*world.workers}]
+
+    assert_needs_its_rule(story, remedies, "_SLOW_MEMBERS", 99)
+
+
+def test_nobody_else_is_blamed_for_slow_links_and_a_death():
+    """Each remedy opens cold edges, which must not make the next holdouts."""
+
+    def story():
+        with run("abcd" * 4, 36_000_000, overlap=33) as world:
+            world.timeline.run(5)
+            slow = {*fault_table.slowest(world)}
+            world.timeline.run(6)
+            (dead,) = fault_table.death(world)
+            world.timeline.run(8)
+            plan = world.workers[view(world).proposer].node.context.last_plan
+            unfit = {plan[1][rank] for rank in bits.ranks(int.from_bytes(plan[0].unfit, "little"))}
+            assert unfit <= {*slow, dead} and view(world).slow_links.keys() <= slow
+            sound = world.workers.keys() - slow - {dead}
+            assert all(sound <= names for names in last_syncs(world, 35))
+
+    assert_needs_its_rule(story, deadlines, "_DOUBTFUL", 0.25)
+
+
+def test_a_full_link_rests_while_the_syncs_are_behind_and_then_counts_again():
+    def story():
+        with run("ab" * 4, 36_000_000, overlap=33) as world:
+            slow = {*fault_table.throttle(world, {"w7": 1.3})}
+            world.timeline.run(8)
+            for name in world.workers:  # No step can be decided meanwhile.
+                world.workers[name].sidecar.lane.stop(4.0)
+            world.timeline.run(9)
+            assert any(not slow <= names for names in last_syncs(world, 20))
+            world.timeline.run(12)
+            assert last_syncs(world, 5) == [{*world.workers}] * 5
+
+    assert_needs_its_rule(story, Latecomers, "absentees", lambda self: ([], [*self._went_without]))
+
+
+@pytest.mark.parametrize("after_s", [0.05 + 0.13 * n for n in range(8)])
+def test_the_holders_have_every_confirmed_step_when_all_the_workers_die(after_s):
+    """Steps do not wait for the last third of the workers, nor for the slowest holders."""
+    job = {"striped": True, "gives_early": True, "update_bytes": 36 << 20, "period_s": 0.4}
+    world = group("abc" * 3, **job)
+    stable_standbys(world, "stu")
+    take_steps(world, 4)
+    for name in "w4", "w8", "u":
+        slow_down(world, name, 0.8)
+    world.timeline.run(2 + after_s)
+    workers = [each for each in world.live() if not each.standby]
+    for each in workers:
+        world.kill(each.name, silent=True)
+    world.timeline.run(15)
+    assert all(world.workers[name].step >= each.step for name in "stu" for each in workers)
+    joiner = world.join(Host("new"), [*"stu"])
+    world.run_until(lambda: joiner.training, "no replacement joins")
+    take_steps(world, 2)
+    assert not world.checker.recoveries
 
 
 def test_the_members_below_a_head_whose_link_crawls_miss_nothing():

@@ -55,6 +55,7 @@ class Attempts:
 
     def __init__(self, context: Context) -> None:
         self._context, self._round = context, context.view.round
+        context.bypassed = 0
         self.plan: StripePlan | None = None
         self.exchange: Exchange | None = None
         self.headway = Headway()
@@ -88,8 +89,7 @@ class Attempts:
 
     def leaves_out(self, name: str) -> bool:
         """The leader has stopped waiting for this member, so nobody else should."""
-        unawaited = int.from_bytes(self.plan.unawaited, "little") if self.plan else 0
-        return bool(unawaited & self._context.topology.mask(name))
+        return bool(self._context.bypassed & self._context.topology.mask(name))
 
     def offered(self) -> None:
         """The round's update has been proposed, and this worker does not hold it."""
@@ -162,6 +162,7 @@ class Attempts:
         if plan.cells and any(plan.shares):
             context.last_plan = plan, view.slots
         self.receivers = int.from_bytes(plan.receivers, "little")
+        context.bypassed = int.from_bytes(plan.unawaited, "little")
         mask = context.topology.mask(me) if context.ranked else 0
         self._below = self.receivers & context.topology.subtree_mask(me) if mask else 0
         self._awaits_gradient = bool(mask & int.from_bytes(plan.contributors, "little"))

@@ -50,6 +50,8 @@ class Lateness(NamedTuple):
     """Those that count, and were waited for too long."""
     kept: Collection[str]
     """They are named if they are late, and never rest."""
+    thin: Collection[str]
+    """Their uplinks carry only some of their offers. That names them, and holds nobody up."""
     is_overlapped: bool
     is_behind: bool
     """The trainers have no time to spare for a trial."""
@@ -126,8 +128,9 @@ class Latecomers:
         """The view's next `slow_links`, after a step that has values."""
         view, behind = self._context.view, self._left_behind(step.parted)
         self.unreached = [name for name in behind if name in step.parted]
-        kept = {*step.kept, *self.unreached}
         late_s = {**dict.fromkeys(behind, 0.0), **step.delayed, **step.missed}
+        kept = {*step.kept, *self.unreached, *{*step.thin} - late_s.keys()}
+        late_s = dict.fromkeys(step.thin, 0.0) | late_s
         self._is_overlapped, self._went_without = step.is_overlapped, {*step.went_without}
         links = self.after_step(step.is_behind)
         for name in self._records.keys() - view.members.keys():

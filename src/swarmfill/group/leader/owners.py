@@ -49,8 +49,8 @@ class Owners:
         return homes.get(edge[0]) is homes.get(edge[1]) and len(regions) == 1
 
     def end_sum(self, late: set[str]) -> None:
-        """An owner that is `late` twice in a row is unseated. If over half of a region is unfit, the
-        earliest get their stripes back, or the rest would have too many."""
+        """An owner that is `late` twice in a row is unseated. If over half of a region is unfit,
+        the earliest get their stripes back, or the rest would have too many."""
         late &= self._layout.owners.keys() if self._layout else set()
         self.unseat(sorted(late & self._late))
         self._late = late

@@ -69,9 +69,10 @@ def _reason(name: str, record: Record, after: View) -> Reason:
     return "left" if said in (events.IN_ORDER, events.CLOSED) else "failed"
 
 
-def _is_absent(name: str, record: Record, before: View) -> bool:
+def _is_left_out(name: str, record: Record, before: View) -> bool:
     absent = record.update.absent(len(before.slots)) if record.update else 0
-    return name in before.slots and bool(absent >> before.slots.index(name) & 1)
+    is_absent = name in before.slots and absent >> before.slots.index(name) & 1
+    return bool(is_absent) or name in record.slow
 
 
 def tell(record: Record, before: View, after: View, me: str) -> None:
@@ -90,7 +91,7 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
         log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):
         counts = name in after.ranked and not (
-            after.slow_links[name] or _is_absent(name, record, before)
+            after.slow_links[name] or _is_left_out(name, record, before)
         )
         effect = _WAITED_FOR if counts else _LEFT_OUT
         log.warning(

@@ -122,7 +122,7 @@ class Exchanger:
         """As `Headway` has them. A real member has to find its rates out."""
         rate = int(self._sidecar.host.gbps * 1e9 / 8)
         link_s = self._world.job.update_bytes / rate
-        return rate, (link_s, link_s)
+        return max(int(length / link_s), 1), (link_s, link_s)
 
     # Deposits.
 
