@@ -59,6 +59,7 @@ def play(
         sliced=True,
         striped=seed % 3 == 0,
         gives_early=seed % 6 == 0,
+        period_s=0.4 * (seed % 12 == 0),
     )
     if kind == "storm" and random.Random(f"log {seed}").random() < 0.1:
         job = dataclasses.replace(job, log_steps=1)
