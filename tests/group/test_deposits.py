@@ -1,6 +1,8 @@
 """Deposits: where they go, what an owner keeps of them, and their sums on real streams."""
 
+import asyncio
 import random
+import time
 
 import msgspec
 import numpy as np
@@ -17,6 +19,7 @@ from swarmfill.group.exchange import Dispatch, Routes
 from swarmfill.group.io import exchanger
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Crate, Manifest, StripePlan
+from swarmfill.group.paxos.acceptor import LogReplica
 from tests.group.striped import VALUES, play
 
 SLOTS = 13
@@ -99,7 +102,7 @@ def deposit_ahead(worker, guess):
 
     def put(step, value):
         for slot in range(SLOTS * step, SLOTS * step + SLOTS):
-            # Only the first few fit beside the present step's.
+            # Only most of them fit beside the present step's.
             if held.get(slot) != value and (
                 value is None or len(held) < MAX_DEPOSITS or slot in held
             ):
@@ -115,7 +118,7 @@ def deposit_ahead(worker, guess):
             put(step, None)
         put(command.step, worker.number)
         slots = events.Slots(SLOTS * command.step, SLOTS, OFFER_BYTES)
-        submit(msgspec.structs.replace(command, payload=b"", digest=b"", slots=slots))
+        submit(msgspec.structs.replace(command, payload=b"", slots=slots, period_s=1.0))
         return put(command.step + 1, guess(command.step + 1))
 
     worker.service.submit = drawn
@@ -141,4 +144,37 @@ def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(tmp_pa
             await group.train([*workers[:3], workers[4]])
 
     monkeypatch.setattr(exchanger.Exchanger, "_begin", note)
+    play(tmp_path, story)
+
+
+def test_a_member_takes_its_stripes_after_their_step_was_decided(tmp_path, monkeypatch):
+    connect, append = exchanger.Exchanger._connect, LogReplica._append
+    shares, late, copied = stripes.shares, set(), []
+
+    async def story(group, workers):
+        def once_decided(self, job, sender, until):
+            is_decided = max(each.step for each in workers) > job.exchange.step
+            if not is_decided and time.monotonic() < until:
+                asyncio.get_running_loop().call_later(0.01, once_decided, self, job, sender, until)
+            elif job is self._job:
+                late.update([job.exchange.step] * is_decided)
+                connect(self, job, sender)
+
+        def held(self, job, sender):
+            is_held = job.exchange.me.name == "w5" and "w5" not in job.exchange.owners
+            once_decided(self, job, sender, time.monotonic() + 0.5 * is_held)
+
+        def noted(replica, record, payload, view):
+            summed = replica._context.summed
+            if replica._context.me.name == "w5" and view.step - 1 in late and payload:
+                copied.append(not summed or payload is not summed.payload)
+            append(replica, record, payload, view)
+
+        for worker in workers:
+            deposit_ahead(worker, lambda _, number=worker.number: number)
+        monkeypatch.setattr(exchanger.Exchanger, "_connect", held)
+        monkeypatch.setattr(LogReplica, "_append", noted)
+        await group.until(lambda: copied.count(False) > 4)
+
+    monkeypatch.setattr(stripes, "shares", lambda v, names, _: shares(v, {*names} - {"w5"}, {}))
     play(tmp_path, story)

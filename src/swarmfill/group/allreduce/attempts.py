@@ -66,6 +66,8 @@ class Attempts:
         self.slack_s: float | None = None
         self._followed_at = self._started_at = self._moved_at = 0.0
         self._offered_at = math.inf
+        self._link_s = 0.0
+        """The longest that its link has seemed to need for this total, or 0 while unknown."""
 
     @property
     def settled(self) -> bool:
@@ -102,8 +104,7 @@ class Attempts:
         context, headway = self._context, self.headway
         if not self.exchange or self._holds_another or self._is_overtaken():
             return False
-        copy_s = 2 * headway.link_s[1] or math.inf
-        tail_at = max(self._offered_at, self._started_at) + _TAIL_S + copy_s
+        tail_at = max(self._offered_at, self._started_at) + _TAIL_S + (2 * self._link_s or math.inf)
         until = min(self._moved_at + _STILL_S, tail_at)
         return bool(headway.summed) or context.clock.now < until + context.clock.allowance_s
 
@@ -158,7 +159,7 @@ class Attempts:
         self._followed_at = self._followed_at if plan is self.plan else context.clock.now
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
         self._started_at = self._moved_at = context.clock.now
-        self._holds_another = False
+        self._holds_another, self._link_s = False, 0.0
         if plan.cells and any(plan.shares):
             context.last_plan = plan, view.slots
         self.receivers = int.from_bytes(plan.receivers, "little")
@@ -208,6 +209,7 @@ class Attempts:
             if headway.moved_bytes != self.headway.moved_bytes:
                 self._moved_at = self._context.clock.now
             context, self.headway = self._context, headway
+            self._link_s = max(self._link_s, headway.link_s[1])
             for way, seconds in enumerate(headway.link_s):
                 if seconds:
                     context.link_times.note(context.me.name, way, seconds, exchange.plan.length)
