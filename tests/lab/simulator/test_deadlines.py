@@ -110,6 +110,19 @@ def test_a_small_region_gives_way_to_a_large_one_even_if_it_has_the_leader(regio
         assert last_syncs(world, 3) == [{*large}] * 3 and view(world).slow_links.keys() == {*small}
 
 
+def test_a_cut_between_regions_of_one_member_is_named_even_if_no_sum_crosses_it():
+    def story():
+        world = group("abcd")
+        world.cut(["w1"], ["w2"])
+        world.timeline.run(5)
+        assert world.workers["w3"].sidecar.status.apart == (("b", "c"), ("c", "b"))
+        world.heal()
+        world.timeline.run(18)
+        assert not view(world).apart
+
+    assert_needs_its_rule(story, detours, "parted_regions", lambda _: [])
+
+
 def test_a_route_that_is_slow_is_gone_round_and_everybody_counts(monkeypatch):
     monkeypatch.setattr(Remedies, "_stands_still", lambda *_: False)  # Real streams trickle.
 
@@ -206,7 +219,7 @@ def test_regions_that_are_cut_apart_all_count_and_send_no_more_than_before():
             assert world.network.far_bytes < 7 * 8e6 * (len(world.ledger.contributors) - syncs)
             assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
 
-    assert_needs_its_rule(story, detours, "apart", lambda *_: set())
+    assert_needs_its_rule(story, detours, "detour", lambda *_: detours.Detour())
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from swarmfill.group.allreduce.holdouts import Edge, cover
 from swarmfill.group.context import Context
+from swarmfill.group.members.parted import parted_regions
 
 _BROKEN_S, _LONGEST_BROKEN_S, _BROKEN_SUMS = 15.0, 120.0, 4
 """A route is tried again after both, since sums may be further apart than that time. Each trial
@@ -87,6 +88,11 @@ class Detours:
             self.broken[route] = now + for_s, self._sums + _BROKEN_SUMS
 
     def end_sum(self) -> None:
+        """A route that does not even carry heartbeats needs no trial."""
         self._sums, now = self._sums + 1, self._context.clock.now
+        for a, b in parted_regions(self._context):
+            for route in (a, b), (b, a):
+                until = now + _BROKEN_S, self._sums + _BROKEN_SUMS
+                self.broken[route] = max(until, self.broken.get(route, until))
         self._broken_s = {r: s for r, s in self._broken_s.items() if r in self.broken}
         self.broken = {r: at for r, at in self.broken.items() if at[0] > now or at[1] > self._sums}
