@@ -1,10 +1,10 @@
-# A black hole, a machine that stops and goes, or a thin uplink slows every sync, unnamed
+# A black hole, a machine that stops and goes, or a thin uplink slowed every sync, unnamed
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
 **Found by** tests of failures on wide-area links, by a model. The black hole into a region was found by a review of the next design, by a model.
 
-**How it shows.** Under streaming, the sound workers wait, and `status` names nobody.
+**How it showed.** Under streaming, the sound workers waited, and `status` named nobody.
 
 | fault | sound workers train for | measured on |
 | --- | --- | --- |
@@ -13,9 +13,9 @@ Subject: Group. Rank 3. Open.
 | One machine is frozen for 0.9 s of every second | about 80% | real processes |
 | One worker sends at 2 Mbit/s, with syncs of 200 kB | 30% | real processes |
 
-**Cause.** Heartbeats pass, so nobody is evicted. The leader looks for a single member at the end of every clogged stream, or for a link that it has timed as slow, and no link is blamed for
-an update under 256 KiB that takes under a second. These faults fit neither test. What ends one stalled sum is forgotten at the next step.
+**Cause.** Heartbeats passed, so nobody was evicted. The leader looked for a single member at the end of every clogged stream, or for a link that it had timed as slow, and no link was blamed for
+an update under 256 KiB that took under a second. These faults fit neither test. What ended one stalled sum was forgotten at the next step.
 
-**Tried.** [Deadlines with a memory](../deadlines.md) mended all but the black hole into a region. They are not released, since they do worse beside slow links.
+**Fix.** [Deadlines with a memory](../deadlines.md). A machine that stops and goes is named only if it misses them. With the default overlap it seldom does, and costs nobody any training.
 
-**Tests.** `tests/known/test_sums.py::test_a_bad_link_or_machine_costs_only_its_own_work` has the first three. The simulator's members know their links' rates, so it does not show the fourth.
+**Tests.** `tests/lab/simulator/test_deadlines.py` has all four faults, among one to ten regions and behind NAT.
