@@ -40,17 +40,21 @@ class Trainer:
     def watch(self, worker):
         """Sees each offer, and runs the orders between two steps of the group."""
         if not self.replica.team or self.replica.team.node.leads:
-            commit = worker.core.commit
+            commit, consignor = worker.core.commit, self.replica._sync_thread._consignor
+            put = consignor.put
+
+            def seen(sync, offer, now):
+                if offer[0] is not None:
+                    scale = peaks.scales(peaks.rows(offer[0].tobytes(), "quantized4")).max()
+                    self.largest_scale = float(np.maximum(self.largest_scale, scale))
+                put(sync, offer, now)
 
             def watched(offer, *arguments, **options):
-                if offer is not None:
-                    scale = peaks.scales(peaks.rows(offer.tobytes(), "quantized4")).max()
-                    self.largest_scale = float(np.maximum(self.largest_scale, scale))
                 while not self._orders.empty():
                     self._orders.get()()
                 return commit(offer, *arguments, **options)
 
-            worker.core.commit = watched
+            worker.core.commit, consignor.put = watched, seen
         return worker
 
     def flip(self, row, ahead=1):

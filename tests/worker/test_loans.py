@@ -48,7 +48,8 @@ def test_a_forked_child_gives_nothing_back(ends):
     assert lent(ends, 2)[0] != number and borrowed[0] == 1
 
 
-def test_spare_memory_and_that_of_another_size_is_let_go(ends):
+def test_spare_memory_and_that_of_another_size_is_let_go(ends, monkeypatch):
+    monkeypatch.setattr(loans, "_SMALL_BYTES", 0)
     burst = [lent(ends, byte) for byte in range(4)]
     del burst
     for byte in range(10):
@@ -56,6 +57,17 @@ def test_spare_memory_and_that_of_another_size_is_let_go(ends):
     for size in (SIZE, 10 * SIZE):
         loan = ends[0].lend(ends[0].take(size))
         assert len(ends[1].borrow(*loan)) == size and loan[2] == (loan[0],)
+
+
+def test_small_buffers_outlast_a_spell_of_other_sizes_but_not_for_good(ends):
+    def taken(size):
+        loan = ends[0].lend(ends[0].take(size))
+        ends[1].borrow(*loan)
+        return loan
+
+    first, *_, again = (taken(size * SIZE)[0] for size in (1, 3, 9, 3, 9, 3, 1))
+    assert again == first
+    assert len([taken(9 * SIZE) for _ in range(18)][-1][2]) == 1
 
 
 def test_a_part_of_it_or_any_other_memory_is_not_lent(ends):

@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
+from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.deposits import Consignment
 from swarmfill.group.messages import Decided, Offer, Slice, StripePlan
 from swarmfill.lab.simulator import exchanger, model
@@ -103,9 +104,26 @@ def highest_lag(world, hit, seconds):
 
 def test_a_link_that_the_syncs_nearly_fill_counts_in_each_and_is_sent_no_copy():
     def story():
-        with streamed("slowest", 14) as (world, hit, copied):
-            assert all(hit <= names for names in counted(world, 8))
-            assert not copied and highest_lag(world, hit, 8) <= 4
+        with streamed("slowest", 10) as (world, hit, copied):
+            assert all(hit <= names for names in counted(world, 5))
+            assert not copied and highest_lag(world, hit, 5) <= 4
+
+    assert_needs_its_rule(story, Attempts, "is_receiving", False)
+
+
+def test_the_sum_does_not_wait_for_a_member_that_is_still_receiving_the_last():
+    def story():
+        with streamed("slowest", 6) as (world, (slow,), _):
+            node, owner = (world.workers[name].sidecar.node for name in (slow, "w1"))
+            for _ in range(300):
+                world.timeline.run(0.01)
+                attempts = owner.replica.round.attempts
+                is_added = attempts.exchange and slow not in attempts.headway.awaited.terms
+                has_committed = node.view.step == owner.view.step and node.replica.round.entered
+                if is_added and attempts.headway.moved_bytes and not has_committed:
+                    assert any(slow in duty.depositors for duty in attempts.exchange.duties)
+                    return
+            raise AssertionError("its offer was never added before it had committed")
 
     assert_needs_its_rule(story, StripePlan, "is_hopeful", False)
 
