@@ -1,5 +1,7 @@
 # The next step's sum starts while the present one is decided
 
+**This design has been replaced** by [deposits](offers-travel-once.md). 87b1b0e9 has it.
+
 **Problem.** At 7B a sync of 35.8 MB is due every 0.4 s. A link of 1 Gbps carries 119.5 MB/s of payload, so it needs 0.30 s for each, in both directions at once.
 It may idle for a quarter of the time. With [several parts in a step](several-parts-in-a-step.md) it still idled while the step was decided and applied, and while the next offers were made.
 On 16 cores a sum of four parts took 1.5 to 2.6 s where the link needs 1.2, and the next began 0.35 s later. So the syncs fell behind, and 29% of training was lost.
