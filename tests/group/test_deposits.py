@@ -4,7 +4,6 @@ import asyncio
 import random
 import time
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -59,8 +58,9 @@ def test_an_owner_ends_up_with_its_stripes_whichever_manifests_are_lost_or_late(
     chance, me = random.Random(seed), Member("me", 1, "me", "")
     held, consignment, stock = Deposits(), Consignment(b"key"), Stock(b"run", b"key")
     told, sent, owned = [], [], ()
-    for _ in range(80):
-        held.put(Deposit(chance.randrange(24), 1.0, bytes(32) * (chance.random() < 0.8)))
+    for ticket in range(1, 80):
+        payload = bytes(32) * (chance.random() < 0.8)
+        held.put(Deposit(chance.randrange(32), 1.0, payload, ticket=ticket))
         if chance.random() < 0.2:
             owned = chance.sample(range(8), chance.randint(1, 8))
         dispatch = Dispatch(b"run", me, Routes(32, 4, {}, False), held.deposits(None))
@@ -96,9 +96,19 @@ def test_a_manifest_that_asks_for_more_memory_than_deposits_need_is_refused(crat
         depot.check(Manifest(b"", 1, tuple(crates), {}), 4, 1 << 30)
 
 
+def test_a_commit_gets_just_the_offers_that_it_names_or_none():
+    held, slots = Deposits(), events.Slots(5, 2, 4)
+    given = events.Contribute(0, 1.0, b"", slots=slots, tickets=(1, 0))
+    held.put(first := Deposit(5, 1.0, b"abcd", ticket=1))
+    held.put(Deposit(6, 1.0, b"late", ticket=2))
+    assert held.draw(given) == replace(given, offers=(first, None))
+    held.put(Deposit(5, 1.0, b"abcd", ticket=3))
+    assert held.draw(given) == replace(given, offers=(None, None), flaw=events.Flaw.DECLARED)
+
+
 def deposit_ahead(worker, guess):
     """With each gradient it deposits the next, with the values that it would `guess`, or none."""
-    submit, held = worker.service.submit, {}
+    submit, held, tickets = worker.service.submit, {}, {}
 
     def put(step, value):
         for slot in range(SLOTS * step, SLOTS * step + SLOTS):
@@ -109,7 +119,8 @@ def deposit_ahead(worker, guess):
                 values = b"" if value is None else np.full(VALUES // SLOTS, value, "f").tobytes()
                 held.pop(slot, None)
                 held.update({} if value is None else {slot: value})
-                submit(Deposit(slot, worker.number, values))
+                tickets[slot] = max(tickets.values(), default=0) + 1
+                submit(Deposit(slot, worker.number, values, ticket=tickets[slot]))
 
     def drawn(command):
         if not isinstance(command, events.Contribute):
@@ -118,7 +129,8 @@ def deposit_ahead(worker, guess):
             put(step, None)
         put(command.step, worker.number)
         slots = events.Slots(SLOTS * command.step, SLOTS, OFFER_BYTES)
-        submit(msgspec.structs.replace(command, payload=b"", slots=slots, period_s=1.0))
+        named = tuple(tickets[slot] for slot in slots.numbers)
+        submit(replace(command, payload=b"", slots=slots, tickets=named, period_s=1.0))
         return put(command.step + 1, guess(command.step + 1))
 
     worker.service.submit = drawn

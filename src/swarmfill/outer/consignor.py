@@ -6,6 +6,7 @@ decided and applied. A commit then only draws on the deposits. See journal/offer
 
 from __future__ import annotations
 
+import itertools
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
@@ -20,9 +21,11 @@ from swarmfill.updates import gradients
 
 LEAST_BYTES = 256 << 10
 """Smaller offers wait for their commits, since round trips make up nearly all of their time."""
-_ENOUGH_SYNCS, _STEP_BYTES = 5, 192 << 20
-"""A step has more syncs only within this size, since a fault has all its totals sent again."""
+_ENOUGH_SYNCS, _ENOUGH_S = 5, 2.0
+"""A step of such larger ones needs no more than both to hide its round trips. A fault has all its
+totals sent again."""
 
+_tickets = itertools.count(1)
 Weighted = tuple[Rows | None, float]
 
 
@@ -30,7 +33,7 @@ class _Sent(NamedTuple):
     rows: Rows
     weight: float
     peak: float
-    digest: bytes
+    ticket: int
 
 
 class Consignor:
@@ -44,22 +47,26 @@ class Consignor:
         """`make` is `gradients.deposit` for this run."""
         self.offer_bytes, self._make, self._tell = offer_bytes, make, tell
         self.is_ahead = offer_bytes >= LEAST_BYTES
-        fitting = max(_ENOUGH_SYNCS, _STEP_BYTES // offer_bytes)
-        self.most_syncs = min(schedule.most_syncs(offer_bytes), fitting)
-        """In one step of the group."""
+        self._fitting_syncs = schedule.most_syncs(offer_bytes)
         self.uplink = Uplink(schedule)
         self.period_s = 0.0
         """From one sync to the next, or 0 if trainers wait for the sums."""
-        self.departed: deque[Shipped] = deque(maxlen=4 * self.most_syncs)
+        self.departed: deque[Shipped] = deque(maxlen=4 * self._fitting_syncs)
         """Any thread may append to it."""
         self._sent: dict[int, _Sent] = {}
         self._drawn = range(0)
         """The syncs of the last commit. Its offers, and any for earlier syncs, are left alone."""
 
+    @property
+    def most_syncs(self) -> int:
+        """In one step of the group."""
+        enough = max(_ENOUGH_SYNCS, int(self.period_s and _ENOUGH_S / self.period_s))
+        return min(self._fitting_syncs, enough) if self.is_ahead else self._fitting_syncs
+
     def wanted(self, staged: Iterable[int]) -> list[int]:
         """Those of the staged syncs whose offers should be deposited ahead of their commits."""
         later = sorted(n for n in staged if n >= self._drawn.stop and self.uplink.carries(n))
-        return later[: 2 * self.most_syncs - len(self._sent.keys() & self._drawn)]
+        return later[: max(2 * self.most_syncs - len(self._sent.keys() & self._drawn), 0)]
 
     def holds(self, sync: int, rows: Rows | None) -> bool:
         return sync in self._sent and self._sent[sync].rows is rows
@@ -73,9 +80,10 @@ class Consignor:
         rows, weight = offer
         if rows is not None:
             deposit, peak = self._make(sync, rows, weight)
-            self._sent[sync] = _Sent(rows, weight, peak, deposit.digest)
+            self._sent[sync] = _Sent(rows, weight, peak, ticket := next(_tickets))
             self.uplink.deposited(sync, now)
-            self._tell(replace(deposit, period_s=self.period_s, is_sure=not self.uplink.is_thin))
+            is_sure = not self.uplink.is_thin
+            self._tell(replace(deposit, period_s=self.period_s, is_sure=is_sure, ticket=ticket))
         elif self._sent.pop(sync, None):
             self.uplink.withdrawn(sync)
             self._tell(Deposit(sync))
@@ -88,7 +96,9 @@ class Consignor:
                 self.put(sync, (rows, weight), now)
         sent = (self._sent[sync] for sync in offers if sync in self._sent)
         slots = Slots(self._drawn.start, len(offers), self.offer_bytes)
-        return gradients.drawn(slots, [(each.weight, each.peak) for each in sent])
+        tickets = tuple(self._sent[sync].ticket if sync in self._sent else 0 for sync in offers)
+        drawn = gradients.drawn(slots, [(each.weight, each.peak) for each in sent])
+        return replace(drawn, tickets=tickets)
 
     def skip(self, coming: int) -> None:
         """In place of `draw`, for a step in which it can offer nothing."""
@@ -96,9 +106,9 @@ class Consignor:
 
     def hear(self, now: float) -> None:
         while self.departed:
-            slot, digest, took_s = (each := self.departed.popleft()).slot, each.digest, each.took_s
-            if slot in self._sent and self._sent[slot].digest == digest:
-                self.uplink.shipped(slot, took_s, self.period_s, now)
+            shipped = self.departed.popleft()
+            if shipped.slot in self._sent and self._sent[shipped.slot].ticket == shipped.ticket:
+                self.uplink.shipped(shipped.slot, shipped.took_s, self.period_s, now)
 
     def settle(self, coming: int, missed: Iterable[int], now: float) -> None:
         """After a step. Others have counted in the `missed` syncs, and this worker has not.

@@ -23,21 +23,28 @@ class Deposits:
 
     def __init__(self) -> None:
         self._held: dict[int, Deposit] = {}
-        self._tickets = itertools.count(1)
 
     def put(self, deposit: Deposit) -> None:
         """Beyond the limit, the lowest slot is emptied."""
         self._held.pop(deposit.slot, None)
         if deposit.payload:
-            held = self._held | {deposit.slot: replace(deposit, ticket=next(self._tickets))}
+            held = self._held | {deposit.slot: deposit}
             self._held = dict(sorted(held.items())[-MAX_DEPOSITS:])
 
     def draw(self, contribution: Contribute) -> Contribute:
-        """Fills in its offers."""
+        """Fills in its offers. A commit that was paused may name some that have been replaced.
+
+        It then gives none, since its note describes those that it names.
+        """
         if not (slots := contribution.slots):
             return contribution
-        held = self._held if contribution.flaw is Flaw.NONE else {}
-        return replace(contribution, offers=tuple(map(held.get, slots.numbers)))
+        held = {each.ticket: each for each in map(self._held.get, slots.numbers) if each}
+        offers = tuple(map(held.get, contribution.tickets))
+        lengths = {len(each.payload) for each in offers if each}
+        is_whole = len(offers) == slots.count and held.keys() >= {*contribution.tickets} - {0}
+        if is_whole and lengths == {slots.offer_bytes} and not contribution.flaw:
+            return replace(contribution, offers=offers)
+        return replace(contribution, flaw=Flaw.DECLARED, offers=(None,) * slots.count)
 
     def deposits(self, entered: Contribute | None) -> tuple[Deposit, ...]:
         """A slot that a commit has drawn on holds what it held then."""
@@ -111,7 +118,7 @@ class Departures:
         for each in dispatch.deposits if dispatch else ():
             if each.ticket in self._began_at and each.ticket not in unsent:
                 began_at, self._left_at = max(self._began_at.pop(each.ticket), self._left_at), now
-                found.append(Shipped(each.slot, each.digest, now - began_at))
+                found.append(Shipped(each.slot, each.ticket, now - began_at))
         return found
 
 

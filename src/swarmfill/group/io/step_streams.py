@@ -89,7 +89,6 @@ class Outbound:
         self.sink = 0
         """The number under which the receiver expects the present sum or payload."""
         self.most_rate = 0.0
-        self._begun_at = -math.inf
         self.used_at = self._dialed_at = time.monotonic()
         self._serials, self._unsent = itertools.count(), dict[int, tuple[int, int]]()
         """The sink and the size of each shipment."""
@@ -156,8 +155,8 @@ class Outbound:
         self._is_awaited, self.used_at = True, time.monotonic()
         if not dials:
             self._accept()
-        elif not self.is_open and self.used_at - self._begun_at > _REDIAL_S:
-            self._dialed_at = self._begun_at = self.used_at
+        elif not (self.is_open or self.is_backlogged):  # Or `look` tries both ways.
+            self._dialed_at = self.used_at
             _dial(self._outlet, self._address, dials)
             self._outlet.steer(1 << 62, dials, 0.0)
         self.sink += 1

@@ -43,7 +43,6 @@ class _Dock:
 
     def __init__(self, address: str, key: bytes) -> None:
         self.inbound = Inbound(address, key)
-        self.inbound.listen()
         self.sinks: dict[int, tuple[_native.Sink, dict[int, tuple[int, memoryview]]]] = {}
         """By number, with the stripe and the memory of each shard that has yet to land."""
 
@@ -72,12 +71,12 @@ class Warehouse:
         opened, closed = stock.relist(manifest)
         dock = self._docks[sender]
         dock.close(closed)
+        if opened and not dock.sinks:  # While it waits, it dials if the sender never gets through.
+            dock.inbound.listen()
         for crate in opened:
             self._open(dock, crate)
         if not manifest.crates:
             dock.inbound.rest()
-        elif opened:
-            dock.inbound.listen()
 
     def unload(self) -> int:
         """Enters what has landed in the stocks. Returns how many bytes."""

@@ -479,11 +479,8 @@ class Node:
         elif view and size_bytes % view.unit_bytes:
             units = "float32 values" if view.reduction == "mean" else "quantized rows"
             reason = f"{size_bytes:,} bytes are not a whole number of {units}"
-        elif view and slots:
-            lengths = {len(each.payload) for each in contribution.offers if each}
-            is_filled = contribution.flaw or lengths == {size_bytes}
-            if not (is_filled and view.is_striped(slots.size_bytes)):
-                reason = f"its slots hold no offers of {size_bytes:,} bytes for a sum in stripes"
+        elif view and slots and not view.is_striped(slots.size_bytes):
+            reason = "only a sum in stripes can draw on deposits"
         if reason:
             self.context.outputs.append(events.Rejected(contribution.step, reason))
         elif contribution.run not in (None, self.context.run):

@@ -163,10 +163,10 @@ def deposit(given: Contribute) -> Deposit:
     return Deposit(given.step, given.weight, given.payload)
 
 
-def drawn(given: Contribute) -> Contribute:
+def drawn(given: Contribute, ticket: int) -> Contribute:
     """The same gradient, from its `deposit`."""
     slots = Slots(given.step, 1, len(given.payload))
-    return msgspec.structs.replace(given, payload=b"", slots=slots)
+    return msgspec.structs.replace(given, payload=b"", slots=slots, tickets=(ticket,))
 
 
 def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Contribute:
