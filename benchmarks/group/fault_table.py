@@ -20,6 +20,7 @@ from collections.abc import Callable
 import numpy as np
 
 from benchmarks.group.streamed.run import streaming
+from swarmfill.group.leader.deadlines import Deadlines
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.world import World
 
@@ -140,6 +141,23 @@ def rented(world: World) -> list[str]:
     return [name for name in throttle(world, rates) if rates[name] < 2 * needed]
 
 
+def noisy(world: World) -> list[str]:
+    """Rented machines begin with a backlog. Their rates wander, and each stalls now and then."""
+    chance, hit = random.Random(1), rented(world)
+    usual = {name: worker.sidecar.host.gbps for name, worker in world.workers.items()}
+
+    def wander(name: str) -> None:
+        throttle(world, {name: usual[name] * 2 ** chance.uniform(-1, 0.3)})
+        if chance.random() < 0.05:
+            world.pause(name, chance.uniform(0.3, 1.5))
+        world.timeline.later(chance.uniform(1, 5), wander, name)
+
+    for name, worker in world.workers.items():
+        worker.sidecar.lane.stop(6.0)
+        world.timeline.later(6 + chance.uniform(0, 3), wander, name)
+    return hit
+
+
 def then_death(world: World, names: list[str]) -> list[str]:
     spared = {*names, *world.checker.latest.standbys}
     dead = next(name for name in reversed(far_regions(world)[0]) if name not in spared)
@@ -207,6 +225,7 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "unequal+death": lambda world: then_death(world, unequal(world)),
     "rented": rented,
     "rented+death": lambda world: then_death(world, rented(world)),
+    "noisy": noisy,
     "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
     "death": death,
     "leader-death": lambda world: death(world, leader(world)),
@@ -285,6 +304,7 @@ def main() -> None:
     parser.add_argument("--overlap", type=int, default=33, help="in steps")
     parser.add_argument("--seconds", type=float, default=MINUTE_S)
     parser.add_argument("--unmetered", action="store_true", help="no member times its own link")
+    parser.add_argument("--no-deadlines", action="store_true", help="as a control")
     parser.add_argument("--victim", default="leaf", choices=["leaf", "head", "leader"])
     parser.add_argument("--plans", action="store_true", help="print what the leader logs")
     parser.add_argument("--seed", type=int, default=0)
@@ -292,6 +312,8 @@ def main() -> None:
     if unknown := {*options.faults} - FAULTS.keys():
         parser.error(f"no such fault: {', '.join(sorted(unknown))}")
     logging.getLogger("swarmfill").setLevel(logging.ERROR)
+    if options.no_deadlines:
+        Deadlines.is_time_to_look = lambda *_: False
     hosts = [Host(f"w{n}", chr(97 + n % options.regions), gbps=10) for n in range(options.size)]
     hosts += [
         Host(f"h{n}", chr(97 + n % options.regions), gbps=10, stable=True)

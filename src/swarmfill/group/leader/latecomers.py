@@ -170,7 +170,8 @@ class Latecomers:
     def _clears(self, name: str) -> bool:
         """Notes a sum for which it was not late."""
         record = self._records[name]
-        is_well = name in self._context.view.ranked or self._keeps_up(name)
+        is_ranked = name in self._context.view.ranked
+        is_well = name not in self._went_without if is_ranked else self._keeps_up(name)
         record.delays, record.on_time = 0, (record.on_time + 1) * is_well
         if is_clear := record.on_time >= _CLEARING_SUMS:
             del self._records[name]

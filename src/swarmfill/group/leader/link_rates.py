@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import statistics
 from collections.abc import Mapping
 
@@ -12,6 +13,9 @@ _FADING = 0.9
 
 _STEADY = 1.25
 """A rate that is within this of the one in use changes nothing, since new edges are cold."""
+
+_AMPLE = 2.5
+"""Times the needed rate. An owner with a usual share needs twice that rate."""
 
 _DEAL_EVERY = 32
 """Sums. New shares mean new edges, and a single cold one costs its step half a second."""
@@ -43,10 +47,15 @@ class LinkRates:
         usual = statistics.median(self.in_use.values() or [0.0])
         return [name for name, rate in self.in_use.items() if 2 * rate < usual]
 
-    def lower(self, rates: Mapping[str, float]) -> None:
+    def lower(self, rates: Mapping[str, float], needed_rate: float) -> None:
         """Takes those of full links. An owner that has slowed would otherwise keep its share until
-        its old rate has faded. One fall corrects them all, or each would cost a deal."""
-        if any(2 * rate < self.in_use.get(name, 0) for name, rate in rates.items()):
+        its old rate has faded. One fall corrects them all, or each would cost a deal.
+
+        A link also fills when its peers are held up. So if trainers do not wait, only a fall counts
+        after which it could not keep pace as an owner.
+        """
+        least = _AMPLE * needed_rate or math.inf
+        if any(rate < min(self.in_use.get(name, 0) / 2, least) for name, rate in rates.items()):
             for name, rate in rates.items():
                 if _STEADY * rate < self.in_use.get(name, 0):
                     self.in_use[name] = self._seen[name] = rate
@@ -64,6 +73,8 @@ class LinkRates:
                 name: old if rate / _STEADY < old < rate * _STEADY else rate
                 for name, rate, old in used
             }
+        else:  # No link shows more than it can carry, so a rise needs no second look.
+            self.in_use |= {n: r for n, r in self._seen.items() if r > 2 * self.in_use.get(n, r)}
 
 
 def _deals(sums: int) -> bool:

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections import Counter, deque
+from collections.abc import Collection, Iterable
 
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
@@ -10,8 +11,15 @@ from swarmfill.group.allreduce.holdouts import Edge
 from swarmfill.group.context import Context
 from swarmfill.group.messages import StripePlan
 
-_UNFIT_S, _UNFIT_SUMS = 120.0, 16
-"""A member owns no stripe for both, since sums may be further apart than that time."""
+_UNFIT_S, _UNFIT_SUMS, _MOST_DOUBLINGS = 30.0, 16, 3
+"""A member owns no stripe for both, since sums may be further apart than that time. The time
+doubles each time. After the first its edges are still open, so a wrong guess is soon undone."""
+
+_MOST_UNFIT = 1 / 5
+"""Of a region. Each leaves more to the other owners, which would then be late in turn."""
+
+_RELUCTANCE, _RELUCTANT_S = 1.5, 30.0
+"""Each plan that unseats somebody makes the leader so much slower to do it again, for so long."""
 
 _COLD_SUMS, _WARM_S = 2, 30.0
 """After a change of owners, or a pause of so long, the far edges of so many sums start slowly."""
@@ -22,20 +30,33 @@ class Owners:
         self._context, self._sums = context, 0
         self.unfit: dict[str, tuple[float, int]] = {}
         """The time and the sum until which each member owns no stripe."""
-        self._late: set[str] = set()
+        self._bans = Counter[str]()
+        self._unseated_at: deque[float] = deque(maxlen=5)
         self._layout: stripes.StripeLayout | None = None
         self._cold_sums, self._summed_at = _COLD_SUMS, context.clock.now
         if context.last_plan:
             plan, slots = context.last_plan
-            self.unseat(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
+            self._ban(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
 
     @property
     def are_cold(self) -> bool:
         return self._cold_sums > 0 or self._context.clock.now - self._summed_at > _WARM_S
 
-    def unseat(self, names: Iterable[str]) -> None:
-        until = self._context.clock.now + _UNFIT_S, self._sums + _UNFIT_SUMS
-        self.unfit |= dict.fromkeys(names, until)
+    @property
+    def reluctance(self) -> float:
+        """So however noisy the machines, remedies cannot feed on each other."""
+        since = self._context.clock.now - _RELUCTANT_S
+        return _RELUCTANCE ** sum(at > since for at in self._unseated_at)
+
+    def unseat(self, names: Collection[str]) -> None:
+        self._unseated_at += [self._context.clock.now] * bool(names)
+        self._ban(names)
+
+    def _ban(self, names: Iterable[str]) -> None:
+        for name in names:
+            for_s = _UNFIT_S * 2 ** min(self._bans[name], _MOST_DOUBLINGS)
+            self.unfit[name] = self._context.clock.now + for_s, self._sums + _UNFIT_SUMS
+            self._bans[name] += 1
 
     def planned(self, plan: StripePlan) -> None:
         before, self._layout = self._layout, stripes.layout(self._context.view, plan)
@@ -48,20 +69,18 @@ class Owners:
         regions = {members[end].region for end in edge if end in members}
         return homes.get(edge[0]) is homes.get(edge[1]) and len(regions) == 1
 
-    def end_sum(self, late: set[str]) -> None:
-        """An owner that is `late` twice in a row is unseated. If over half of a region is unfit,
-        the earliest get their stripes back, or the rest would have too many."""
-        late &= self._layout.owners.keys() if self._layout else set()
-        self.unseat(sorted(late & self._late))
-        self._late = late
+    def end_sum(self) -> None:
+        """If too many are unfit, those whose time is nearest its end get their stripes back."""
         self._sums, self._cold_sums = self._sums + 1, max(self._cold_sums - 1, 0)
         self._summed_at = now = self._context.clock.now
         ended = [name for name, (at, n) in self.unfit.items() if at <= now and n <= self._sums]
         for names in self._context.view.trees.values() if self.unfit else ():
             unfit = sorted(filter(self.unfit.__contains__, names), key=self.unfit.__getitem__)
-            ended += unfit[: -max(len(names) // 2, stripes.FEW)]
+            ended += unfit[: -max(int(_MOST_UNFIT * len(names)), stripes.FEW // 2)]
         for name in ended:
             self.unfit.pop(name, None)
+        for name in self._bans.keys() - self._context.view.members.keys():
+            del self._bans[name]
 
 
 def _seats(layout: stripes.StripeLayout) -> list[object]:
