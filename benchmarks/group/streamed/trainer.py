@@ -115,7 +115,7 @@ class Trainer(Worker):
             if not consignor.holds(sync, self._staged[sync]):
                 consignor.put(sync, (self._staged[sync], 1.0), self._world.timeline.now)
 
-    def _program(self, founding_size: int):
+    def _program(self, founding_size: int, is_early: bool):
         life, pace, timeline = self.life, self._pace, self._world.timeline
         if founding_size:
             yield from life.found(events.Found(0, "mean", founding_size, 0, 1, length=OFFER_BYTES))
