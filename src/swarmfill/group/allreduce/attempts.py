@@ -27,6 +27,9 @@ from swarmfill.group.messages import StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
 """After a proposal, how long stripes may stand still, and take beyond what their link needs."""
+_PATIENCE = 3
+"""Both are so many times as long for deposits. Their trainers do not wait, and whole copies for
+everybody behind one late owner would overload the trees."""
 
 _BRISK_S = 0.3
 
@@ -104,8 +107,10 @@ class Attempts:
         context, headway = self._context, self.headway
         if not self.exchange or self._holds_another or self._is_overtaken():
             return False
-        tail_at = max(self._offered_at, self._started_at) + _TAIL_S + (2 * self._link_s or math.inf)
-        until = min(self._moved_at + _STILL_S, tail_at)
+        patience = _PATIENCE if self.exchange.plan.offer_bytes else 1
+        tail_s = patience * _TAIL_S + (2 * self._link_s or math.inf)
+        tail_at = max(self._offered_at, self._started_at) + tail_s
+        until = min(self._moved_at + patience * _STILL_S, tail_at)
         return bool(headway.summed) or context.clock.now < until + context.clock.allowance_s
 
     @property
