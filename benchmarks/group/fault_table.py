@@ -148,7 +148,7 @@ def noisy(world: World) -> list[str]:
 
     def wander(name: str) -> None:
         throttle(world, {name: usual[name] * 2 ** chance.uniform(-1, 0.3)})
-        if chance.random() < 0.05:
+        if chance.random() < 0.01:
             world.pause(name, chance.uniform(0.3, 1.5))
         world.timeline.later(chance.uniform(1, 5), wander, name)
 

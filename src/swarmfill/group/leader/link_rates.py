@@ -37,9 +37,9 @@ class LinkRates:
         """A sum has ended without the reports."""
         self._sums += 1
 
-    def too_low(self, needed_rate: float, size_bytes: int) -> list[str]:
-        """The links, far slower than most, that updates at this rate would more than half fill."""
-        least = min(2 * needed_rate, size_bytes / NOTABLE_S)
+    def too_low(self, rate: float, size_bytes: int) -> list[str]:
+        """The links below this rate that are far slower than most, and take long over an update."""
+        least = min(rate, size_bytes / NOTABLE_S)
         return [name for name in self.far_lower() if self.in_use[name] < least]
 
     def far_lower(self) -> list[str]:
