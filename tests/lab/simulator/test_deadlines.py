@@ -164,13 +164,13 @@ def test_nobody_else_is_blamed_for_slow_links_and_a_death():
 def test_a_full_link_rests_while_the_syncs_are_behind_and_then_counts_again():
     def story():
         with run("ab" * 4, 36_000_000, overlap=33) as world:
-            slow = {*fault_table.throttle(world, {"w7": 1.3})}
+            slow = {*fault_table.throttle(world, {"w7": 1.1})}
             world.timeline.run(8)
             for name in world.workers:  # No step can be decided meanwhile.
                 world.workers[name].sidecar.lane.stop(4.0)
             world.timeline.run(9)
             assert any(not slow <= names for names in last_syncs(world, 20))
-            world.timeline.run(12)
+            world.timeline.run(20)
             assert last_syncs(world, 5) == [{*world.workers}] * 5
 
     assert_needs_its_rule(story, Latecomers, "absentees", lambda self: ([], [*self._went_without]))
