@@ -16,7 +16,7 @@ To keep slow links busy, [the next step's sum started early](two-sums-in-flight.
 
 1. **Deposits.** A trainer hands each offer to its sidecar as soon as it is made, under its sync's number, which is its *slot*. All offers are cut alike, so a stripe's owner does not depend on the step that will carry it. The stripes go at once to the owners of the last plan, on streams of their own. A commit names only slots.
 2. **The sender alone says what an owner keeps.** Each `Manifest` lists all of it, and is repeated twice a second. So no message has to arrive, and an owner has no rule of its own for letting go. A new plan sends only the stripes that some owner lacks.
-3. **Owners do not wait for the senders' commits.** In a round's first plan, an owner that has committed adds whatever each contributor has deposited in those slots. If a member then commits something else, as when the screening clips it, the marks do not cancel. The next plan takes only what has been committed.
+3. **Owners do not wait for the senders' commits.** An owner that has committed adds whatever each contributor has deposited in those slots. If a member then commits something else, as when the screening clips it, the marks do not cancel. The next plan takes only what has been committed.
 4. **Nobody waits for a receiver.** Owners keep the totals of 16 decided steps queued, within 512 MB. A late member follows each plan to its end, and asks only for the records. It falls back on copies if its stripes stand still for 1.5 s, or the owners have let them go.
 5. **A member with nothing to give stays in the plan,** with empty slots. So a missed sync changes no edge.
 6. **A thin uplink limits itself.** After a miss that its uplink has caused, a worker makes one offer at a time, for a sync that is far enough ahead, and prefers the part with most unsent work. It commits only offers that have left. It carries all again as soon as one leaves within the period.
@@ -56,6 +56,28 @@ All figures are of single runs or seeds. Those of real processes are from three 
 | A thin uplink limits itself | Simulated: a third of the needed rate, which allows 29% | 2% | 25% |
 | Rows are added by the syncs' vector code | One core adds 36 MB, in cells of 2, 7 and 16 | 47, 20, 14 ms | 22, 9.5, 7.8 ms |
 | BBR starts anew when its rate has collapsed | 10 calm workers, at a sixteenth of the size | highest lag 13 and 19 | 4 |
+
+## What a sync costs
+
+Core-milliseconds for each sync of 36 MB, among six workers in two regions on three busy cores, with clocks slowed four times (`torch_links.py --workers 6 --gbps 10 10 10 10 10 1`). The kernel's share includes some of the lab's forwarding.
+
+| process | passes over U | least | measured |
+| --- | --- | --- | --- |
+| An owner's sidecar, in a cell of three | 4 through the cipher and the kernel, 2 additions, 5 hashes | about 70 | 215 to 345 |
+| The sidecar of a member that owns nothing | 2 through the cipher and the kernel, 3 hashes | about 20 | 150 |
+| A trainer, without making and applying the offer | Its peak and its hash | 5 | 30, and 93 to 140 before |
+
+The least is from the passes' own rates here: 8 ms for the cipher and the kernel's copy, 13 for an addition and 1.4 for a hash. The trainer's time was fresh pages: each offer was made in new memory and then copied. It is now made in the memory that the sidecar reads.
+An owner's profile is flat: Python 18%, the additions 17%, switching threads 15%, hashes 8%, the cipher 7% and the kernel's copies 5%. So an owner needs under one core, and what stands in the way is that each stream's threads wake for every block.
+
+## What is not built
+
+- **Warm edges.** A sum on new far edges takes about 0.9 s where a warm one takes 0.25: a link's handshake, a stream's, and slow start. Only a deal that can wait could be warmed first, which a death or an unseating cannot. So it would save under a second at each such deal, and the leader makes those rare instead.
+- **A new plan still sends all totals again,** even if only an owner has changed. A stripe's rounding depends on its tree, so the marks would have to span plans.
+- **A member that falls back on a copy gets the whole update,** although it may lack only one owner's stripes.
+- **Totals that are queued for a slow receiver count as a backlog** when [a donor's blocks wait for its steps](steps-go-first.md).
+
+On simulated machines whose rates wander by two times, and that stall now and then, the weakest owner is the limit and not this path. Two seeds trained for 81 and 83% of the time. With steps of 3 or 11 syncs that was 79 to 81%.
 
 ## What failed on the way
 

@@ -101,6 +101,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The ranks that own nothing because their links have held up a sum."""
     offer_bytes: Count = 0
     """If the gradients are drawn from deposits, the length of each offer."""
+    is_hopeful: bool = False
+    """Its owners add the deposits of members that have yet to commit."""
     rates: bytes = b""
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
     remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)] = ()
@@ -116,11 +118,6 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     @staticmethod
     def pack_rates(slots: tuple[str, ...], rates: dict[str, float]) -> bytes:
         return bytes(min(round(6 * math.log2(max(rates.get(name, 0), 1))), 255) for name in slots)
-
-    @property
-    def is_hopeful(self) -> bool:
-        """Its owners add the deposits of members that have yet to commit."""
-        return bool(self.offer_bytes) and not self.attempt[2]
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):

@@ -125,7 +125,7 @@ def test_the_sum_does_not_wait_for_a_member_that_is_still_receiving_the_last():
                     return
             raise AssertionError("its offer was never added before it had committed")
 
-    assert_needs_its_rule(story, StripePlan, "is_hopeful", False)
+    assert_needs_its_rule(story, StripePlan, "is_hopeful", property(lambda _: False))
 
 
 def test_a_member_that_is_several_steps_behind_catches_up_in_stripes():
