@@ -15,9 +15,10 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
     monkeypatch.setattr(link_meter, "time", clock)
     meter = link_meter.LinkMeter()
     streams = {
-        at: types.SimpleNamespace(delivered_bytes=0, resent_bytes=SIZE) for at in range(edges)
+        at: types.SimpleNamespace(key=at, delivered_bytes=0, resent_bytes=SIZE)
+        for at in range(edges)
     }
-    meter.sample(streams, {}, False)
+    meter.sample(streams.values(), streams.values(), ())
     for samples, rate, waiting in spells:
         for _ in range(samples):
             clock.now += 0.1
@@ -25,7 +26,7 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
                 each.delivered_bytes += rate // 10 // edges
                 each.resent_bytes += resent_share * rate // 10 // edges
                 each.is_backlogged = at < waiting
-            meter.sample(streams, {}, False)
+            meter.sample(streams.values(), streams.values(), ())
     return meter
 
 
