@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import depot, stripes
-from swarmfill.group.allreduce.deposits import Consignment, Deposits
+from swarmfill.group.allreduce.deposits import Consignment
 from swarmfill.group.allreduce.depot import Stock
 from swarmfill.group.events import MAX_DEPOSITS, Deposit
 from swarmfill.group.exchange import Dispatch, Routes
@@ -19,6 +19,7 @@ from swarmfill.group.io import exchanger
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Crate, Manifest, StripePlan
 from swarmfill.group.paxos.acceptor import LogReplica
+from swarmfill.group.slots import Deposits
 from tests.group.striped import VALUES, play
 
 SLOTS = 13

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import holdouts, stripes
 from swarmfill.group.allreduce.cell_planner import CellPlanner
-from swarmfill.group.allreduce.holdouts import Holdouts, Hop, Lack, Reports
+from swarmfill.group.allreduce.holdouts import Holdouts, Lack, Reports
 from swarmfill.group.leader import detours
 from swarmfill.group.leader.deadlines import Deadlines, Limits, Overdue
 from swarmfill.group.leader.detours import Detour
 from swarmfill.group.log.records import Member, genesis
-from swarmfill.group.messages import StripePlan
+from swarmfill.group.messages import Hop, StripePlan
 
 LENGTH, DIRECT = 8 << 20, Detour()
 

@@ -8,7 +8,6 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.allreduce.holdouts import Hop
 from swarmfill.group.events import (
     MAX_DEPOSITS,
     Cause,
@@ -44,6 +43,18 @@ Attempt = tuple[Count, Ballot, Count]
 Serial = Annotated[int, msgspec.Meta(ge=1, lt=1 << 32)]
 """The number that blocks bear on the native streams. It is higher for each later sink."""
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
+class Hop(enum.IntEnum):
+    """A stripe takes these in turn."""
+
+    FROM_TRAINER = 0
+    TO_OWNER = 1
+    TO_REGION = 2
+    TO_ROOT = 3
+    FROM_ROOT = 4
+    FROM_REGION = 5
+    FROM_OWNER = 6
 
 
 MAX_MEMBERS = 4096

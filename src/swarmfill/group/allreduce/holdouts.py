@@ -7,24 +7,15 @@ fault may be. Any other lack only follows from an earlier one. See journal/deadl
 
 from __future__ import annotations
 
-import enum
 import heapq
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from swarmfill.group.messages import Hop
+
 Edge = tuple[str, str]
 """A sender and a receiver, which are both members or both regions."""
-
-
-class Hop(enum.IntEnum):
-    FROM_TRAINER = 0
-    TO_OWNER = 1
-    TO_REGION = 2
-    TO_ROOT = 3
-    FROM_ROOT = 4
-    FROM_REGION = 5
-    FROM_OWNER = 6
 
 
 class Lack(NamedTuple):

@@ -21,10 +21,10 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import cells
 from swarmfill.group.allreduce.cells import Cell
-from swarmfill.group.allreduce.holdouts import Hop, Lack
+from swarmfill.group.allreduce.holdouts import Lack
 from swarmfill.group.exchange import Duty, Routes
 from swarmfill.group.log.records import View
-from swarmfill.group.messages import MAX_STRIPES, CellPlan, StripePlan
+from swarmfill.group.messages import MAX_STRIPES, CellPlan, Hop, StripePlan
 
 FEW = 4
 """So many members of a region may leave their sums to others, even in another region."""

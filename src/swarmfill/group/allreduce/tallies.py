@@ -10,10 +10,10 @@ from itertools import islice
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.allreduce.attempts import Attempts
-from swarmfill.group.allreduce.holdouts import Hop, Lack, Reports
+from swarmfill.group.allreduce.holdouts import Lack, Reports
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S
-from swarmfill.group.messages import MAX_DIGESTS, Lacks, Tally
+from swarmfill.group.messages import MAX_DIGESTS, Hop, Lacks, Tally
 
 _REROUTING_S = 2.0
 """How long a member below a late one may need to get the last update from the leader."""
