@@ -76,7 +76,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`recover` cannot say which of two programs is the run's, and the larger camp may be wrong](recovery-cannot-name-the-runs-program.md) | Closed |
 | 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
-| 3 | [A black hole, a machine that stops and goes, or a thin uplink slows every sync, unnamed](bad-link-slows-every-sum.md) | Open |
+| 3 | [A black hole, a machine that stops and goes, or a thin uplink slowed every sync, unnamed](bad-link-slows-every-sum.md) | Fixed |
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
 | 3 | [A crowd that came during a large step stopped the run for good](crowd-swamps-the-voters.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
@@ -125,7 +125,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Two busy trainers of three lost their votes after 5 s](busy-majority-loses-its-votes.md) | Fixed |
 | 3 | [Two live workers with one certificate and one address broke each other's links](namesakes-at-one-address.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
-| 3 | [Under two cuts between regions, a sound region is left out and nobody is named](two-cuts-leave-a-region-out-unnamed.md) | Open |
+| 3 | [Under two cuts between regions, a sound region was left out and nobody was named](two-cuts-leave-a-region-out-unnamed.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
@@ -162,6 +162,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Closed |
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
+| 4 | [Under two cuts between regions, one region's work does not count](two-cuts-leave-a-region-out.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
 ## States
