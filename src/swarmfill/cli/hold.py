@@ -50,7 +50,9 @@ _FIRST_RETRY_S = 5
     help="After a handover, wait to be stopped. No trainer can found the next run until most "
     "holders are started again, so there is time to replace a whole fleet.",
 )
-def hold(config: Config, checkpoint: Location | None, every_s: int | None, stay: bool) -> None:
+def hold(
+    config: Config, checkpoint: Location | None, every_s: int | None, stay: bool = False
+) -> None:
     """Keep a copy of a streaming run's state up to date, until SIGTERM or SIGINT.
 
     It serves joiners, and outlives the workers. With `stable = true` in its settings it also votes.
