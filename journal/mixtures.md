@@ -62,6 +62,44 @@ showed it skipping a just-added source in place of the spike's data. It now runs
 `python -m tests.faults.mixture FOLDER` records five real trainers in three labs and a holder, on three sources of which one is a lab's. The run has joins, kills, the loss and return of that lab, a change of weights, a handover that adds a source and appends to another,
 and a restore that skips. Each sample moves a block of its own in each part, so the sums say what they hold. In the first run, 4,900 samples reached each part once, and the other 800 reached none and were counted as skipped. The judge refuses four forged records.
 
+## Shares
+
+Within a stream any stretch has the weights, to a few samples. Between streams, `python -m benchmarks.group.mixture` plays five labs for 30 rounds, with a kill and a join in each. Two sources of 10 and 5% belong to one lab and to two.
+This is the worst miss of any source over any ten rounds, in points of the share and as a part of its own weight:
+
+| workers | the owning lab is as fast as the others | it has 0.6 of their speed |
+| --- | --- | --- |
+| 10 | 0.23 (2.3%) | 0.61 (6.1%) |
+| 160 | 0.07 (1.4%) | 0.77 (7.7%) |
+
+The aim was 1%, which is met in points and not as a part of a small weight. The slow lab's miss is from the first three rounds, while its credit builds up. Later rounds are each within about 0.3 points.
+
+**A wrong guess.** Ten workers first missed by 0.71 and 1.15 points. Measuring each lab's pace left that at 0.73 and 1.27, and was taken out. The cause was that a dead worker's batches counted twice, once for each deal. The balance now goes by what is out or used.
+
 ## Blocks
 
-With `block`, whole blocks are shuffled, and then the samples within a window of four. A lease is a range of positions, so it lies in one window or two.
+With `block`, whole blocks are shuffled, and then the samples within a window of four. A refill is a range of positions, so it lies in one window or two. On real processes, a joiner's first 320 samples lay in 4 of 200 shards, where they had lain in 158.
+
+**The loss.** `benchmarks/curves/blocks.toml` trains the small transformer of [the curves](streaming-curves.md) for 2,000 steps, in the order of the real leases. The text is a dictionary in alphabetical order, so a shard's words all begin alike. These are held-out nats for each character, with two seeds:
+
+| order | 8 replicas, streaming | data-parallel |
+| --- | --- | --- |
+| Single samples | 1.747, 1.746 | 1.690, 1.695 |
+| 200 shards, window of 1 | 1.888, 1.898 | |
+| **200 shards, window of 4** | 1.836, 1.844 | 1.733, 1.741 |
+| 200 shards, window of 16 | 1.784, 1.782 | |
+| 5,000 shards, window of 4 | 1.806, 1.798 | |
+| 200 shards of shuffled documents, window of 4 | 1.753, 1.755 | |
+
+So blocks cost 5% on sorted shards, and about a tenth of that on shards whose documents were shuffled when they were written. A window of 16 would more than halve the first, and would break the bound of eight shards. That is why `block` is not the default, and why the manual says to shuffle first.
+
+**What is still read in vain.** Every refill comes from the front of the stream, which the whole group moves. So in a large group a worker's next refill lies in another window. Among 160 workers with batches of 64, one worker opens this many times the samples that it uses:
+
+| block | 128 | 512 | 8,192 | 25,000 |
+| --- | --- | --- | --- | --- |
+| one source | 1.1 | 1.7 | 12 | 38 |
+
+With several sources it is up to that for each. So storage that reads ranges is served well. Storage that fetches whole shards has a fast join, and still fetches far too much: 38 times is about 400 Mbit/s at 7B.
+
+**Not built: a reserve for each worker.** A worker would take a whole window of positions, and refill from that, which should bring 38 under 2. But the group would then have dealt up to 16 rounds ahead. New weights and sources would come that much later, and every
+scheduled change would need the reserves given back first. A skip would have to pass over one and a half windows for each worker, 24 million samples among 160, to be sure of its samples. Build it if labs cannot read ranges, and let a skip advance each reserve instead.

@@ -18,7 +18,7 @@ Each sync brings one report from each worker, so the floor is a few microseconds
 **Wrong guesses.** msgspec does not omit the defaults of a struct that is encoded as an array, so each span came back with a record of its own, and was cut up at every report. That took 187 ms
 and 7 MB among 1,000 workers. A span with no record now has `None`. Rebuilding a lease's whole list for each suspect that was reported took half of the worst sync, so only the reported spans are replaced now.
 
-**Not built.** One numpy table for all workers would make the usual sync nearly free. It would need a second form of each rule for the unusual cases, and the group's headers already cost as much to decode.
+**Built later,** in [plain-notes.md](plain-notes.md), which has today's figures. One numpy table for all workers would make the usual sync nearly free. It would need a second form of each rule for the unusual cases, and the group's headers already cost as much to decode.
 
 **Costs.** The state is larger in a calm group, since numbers as text and empty fields take room, and it is smaller after deaths. A batch that is dealt again counts as used only once every part has had its turn,
 so the last epoch can end up to a round of empty syncs later. At 1,000 workers the headers' tuples set off a full collection every 30 syncs or so in a process without PyTorch, which adds 30 ms. That is not the sampler's, and remains.

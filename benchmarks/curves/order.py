@@ -10,10 +10,13 @@ from swarmfill.data import shuffle
 from swarmfill.data.lending import Lender, Report
 from swarmfill.outer.schedule import Schedule
 
+_DOCUMENT = 16
+
 
 def starts(run: Run, tokens: int) -> torch.Tensor:
     """Each step's first tokens, replica by replica. A shard is a stretch of the text."""
     length, names = (tokens - 1) // run.context, tuple(map(str, range(run.replicas)))
+    length -= length % _DOCUMENT * run.premixed
     block = length // run.shards if run.shards > 1 else 1
     sampler = Sampler(length, run.batch // run.replicas, epochs=None, seed=run.seed, block=block)
     lender, lead = Lender(sampler), Schedule.of(run.inner_steps, None, None, 10**9).lead
@@ -29,4 +32,8 @@ def starts(run: Run, tokens: int) -> torch.Tensor:
             reports = {name: Report(each.number, each.first + 1) for name, each in leases.items()}
             batches = (sampler.order.samples(each.batch(each.first)) for each in leases.values())
             steps.append([index for batch in batches for index in batch])
-    return torch.tensor(steps) * run.context
+    indices = torch.tensor(steps)
+    if run.premixed:
+        documents = torch.randperm(length // _DOCUMENT, generator=torch.Generator().manual_seed(0))
+        indices = documents[indices // _DOCUMENT] * _DOCUMENT + indices % _DOCUMENT
+    return indices * run.context

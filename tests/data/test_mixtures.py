@@ -286,6 +286,10 @@ def test_a_bad_source_is_named(terms, said):
     [
         ({}, "needs a source"),
         ({"a": None}, "needs a source"),
+        (
+            dict.fromkeys(map(str, range(21)), Source(5, weight=dict.fromkeys(range(999), 1))),
+            "in all",
+        ),
         ({"a": 5}, "must be a swarmfill.Source"),
         ({"[red]\n": Source(5)}, "cannot name"),
         ({"a": Source(5), "b": Source(5, weight=1)}, "every source a weight"),

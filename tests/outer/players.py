@@ -6,14 +6,13 @@ The books, the outbox, the offers, the outer state, the screening and the sample
 import copy
 import math
 
-import msgspec
 import numpy as np
 
 from swarmfill import Sampler, Update
 from swarmfill.data import parts, resuming
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Borrower
-from swarmfill.outer import books
+from swarmfill.outer import books, notes
 from swarmfill.outer.books import Books, Model
 from swarmfill.outer.excuses import Excuses
 from swarmfill.outer.header import Header
@@ -292,7 +291,7 @@ class Group:
             nonfinite=others,
             nonfinite_ranks=tuple(map(ranks.get, others)),
             declared=others,
-            notes={ranks[name]: msgspec.msgpack.encode(each[1]) for name, each in given.items()},
+            notes={ranks[name]: notes.encoded(each[1], None, None) for name, each in given.items()},
             absent={name: rank for name, rank in ranks.items() if name not in given},
             departed=tuple(going),
             farewells={name: said for name, said in going.items() if said is not None},

@@ -21,6 +21,8 @@ class Tally(msgspec.Struct, array_like=True):
     """All that it has missed of its weight."""
     readers: int = 0
     """How many workers could take it."""
+    out: int = 0
+    """All that it had given at the last deal, less what had come back."""
 
 
 def tallies(text: str, streams: int) -> list[Tally]:
@@ -58,11 +60,12 @@ class Balance:
         """The labs' streams, with the one that is furthest behind first."""
         return sorted(range(1, len(self._tallies)), key=lambda at: -self._tallies[at].credit)
 
-    def after(self, taken: Sequence[int], refill: int, lease: int) -> str:
-        """The text for the state, once each stream has given so many samples.
+    def after(self, out: Sequence[int], refill: int, lease: int) -> str:
+        """The text for the state, once so many of each stream's samples are out or used.
 
         A worker gets `refill` samples at a time, and holds up to `lease`.
         """
+        taken = [now - tally.out for now, tally in zip(out, self._tallies, strict=True)]
         total, recent = sum(taken), math.fsum(each.recent for each in self._tallies)
         fades = recent > _REMEMBERED_LEASES * lease * self._tallies[0].readers
         for tally, count, share, due in zip(
@@ -70,7 +73,8 @@ class Balance:
         ):
             most = 2.0 * refill * tally.readers if share else 0.0
             tally.credit = min(max(tally.credit + share * total - count, -most), most)
-            tally.recent = tally.recent / (1 + fades) + count
+            tally.recent = max(tally.recent / (1 + fades) + count, 0.0)
+            tally.out += count
             tally.behind += due * total - count
         return msgspec.json.encode(self._tallies).decode()
 

@@ -10,7 +10,7 @@ import bisect
 import functools
 import math
 import operator
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -109,12 +109,20 @@ class Catalog(msgspec.Struct, frozen=True, eq=False, dict=True):
     def located(self, sample: int) -> tuple[int, int]:
         return located(sample, len(self.sources))
 
-    def readers(self, stream: int, names: Iterable[str]) -> list[str]:
+    def readers(self, stream: int, names: tuple[str, ...]) -> Sequence[str]:
         """Those of these workers that may have the stream's batches."""
         if not (labs := self.audiences[stream]):
-            return list(names)
-        prefixes = tuple(f"{lab}/" for lab in labs)
-        return [name for name in names if name.startswith(prefixes)]
+            return names
+        by_lab = _by_lab(names)
+        return [name for lab in labs for name in by_lab.get(lab, ())]
+
+
+@functools.lru_cache(8)
+def _by_lab(names: tuple[str, ...]) -> dict[str, list[str]]:
+    found: dict[str, list[str]] = {}
+    for name in names:
+        found.setdefault(name.rpartition("/")[0], []).append(name)
+    return found
 
 
 @functools.lru_cache(16)

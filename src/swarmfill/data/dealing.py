@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 from collections.abc import Collection, Sequence
 
 from swarmfill.data import quarantine
@@ -19,20 +20,24 @@ class Deal:
         self,
         pool: BatchPool,
         update: Update,
-        holders: Collection[str],
+        holders: tuple[str, ...],
         wants: dict[str, int],
         screen: Screen,
     ) -> None:
         self._pool, self._update, self._hands = pool, update, Hands(wants)
         self._streams, catalog = pool.supply.streams, pool.catalog
-        members = {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
+        members, departed = (
+            (*update.contributors, *update.nonfinite, *update.absent),
+            {*update.departed},
+        )
+        members = tuple(name for name in members if name not in departed) if departed else members
         self._readers = [len(catalog.readers(stream, holders)) for stream in self._streams]
         self._checkers = [
             screen(catalog.readers(stream, members), pool.has_fresh(stream))
             for stream in self._streams
         ]
         self._takers = [
-            set(catalog.readers(stream, wants)).difference(checkers.barred)
+            set(catalog.readers(stream, tuple(wants))).difference(checkers.barred)
             for stream, checkers in enumerate(self._checkers)
         ]
         self._refill = min(wants.values())
@@ -46,22 +51,17 @@ class Deal:
         balance = Balance(pool.balance, weights, self._readers) if len(streams) > 1 else None
         ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
         firsts = {name: self._first(name) for name in joiners}
-        for stream in streams:
-            if own := [span for span in ready if pool.stream_of(span) == stream]:
-                self._deal_again(stream, own)
+        for stream, own in itertools.groupby(sorted(ready, key=pool.stream_of), pool.stream_of):
+            self._deal_again(stream, list(own))
         size = pool.supply.batch_size
         for stream in sorted(streams[1:], key=self._readers.__getitem__):
             assert balance
             self._deal_plain(stream, balance.quotas(stream, self._room(stream), size))
         for stream in 0, *(balance.by_credit() if balance else ()):
             self._deal_plain(stream, self._room(stream))
-        dealt = {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
         if balance:
-            taken = [0] * len(streams)
-            for span in (span for hand in dealt.values() for span in hand):
-                taken[pool.stream_of(span)] += span.size * span.count
-            pool.balance = balance.after(taken, self._refill * size, most * size)
-        return dealt
+            pool.balance = balance.after(pool.out(), self._refill * size, most * size)
+        return {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
 
     def _room(self, stream: int) -> dict[str, int]:
         return self._hands.room(self._takers[stream])

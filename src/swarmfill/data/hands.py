@@ -12,8 +12,8 @@ from swarmfill.data.spans import Span
 
 _CANDIDATES = 4
 """So many workers are looked at to find one on which a batch has not failed."""
-_MOST_TURNS = 4
-"""Each turn of a stream in a lease is one more span in the state."""
+_MOST_TURNS, _TURN_BATCHES = 4, 4
+"""Each turn of a stream is one more span in the state, so a few batches go in one."""
 
 
 class Checkers(NamedTuple):
@@ -57,7 +57,7 @@ class Hands:
         if len(shares := self._plain[name]) < 2:
             return [*hand, *itertools.chain(*shares)]
         totals = list(map(spans.total, shares))
-        turns = min(_MOST_TURNS, sorted(totals)[-2])
+        turns = min(_MOST_TURNS, -(-sorted(totals)[-2] // _TURN_BATCHES))
         counts = ([(total + at) // turns for at in range(turns)] for total in totals)
         for turn in zip(*map(spans.divided, shares, counts), strict=True):
             hand += itertools.chain(*turn)

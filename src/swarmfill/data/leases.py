@@ -65,13 +65,6 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     carried: list[int] = []
     """For each part, how many of the lease's batches it has got or does not need."""
 
-    def to_text(self) -> str:
-        return _encode(self).decode()
-
-    @staticmethod
-    def from_text(text: str) -> Account:
-        return _decode(text)
-
     def overlapping(self, first: int, stop: int) -> slice:
         """Where the spans are that hold any batch with those serials."""
         spans = self.spans
@@ -96,10 +89,6 @@ class Account(msgspec.Struct, array_like=True, gc=False):
 
     def ahead(self) -> list[Span]:
         return self.between(self.first, self.end)
-
-    def samples_ahead(self) -> int:
-        first = self.first
-        return sum(s.size * min(max(s.serial + s.count - first, 0), s.count) for s in self.spans)
 
     def unsent(self) -> int:
         """How far the reports are ahead of the part that is furthest behind."""
@@ -147,15 +136,6 @@ class Account(msgspec.Struct, array_like=True, gc=False):
                 marked = replace(span, carried=trimmed(carried))
                 found.append(marked.cut(used, span.count) if used else marked)
         return found
-
-
-_encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(Account).decode
-
-
-def unused(texts: Iterable[str]) -> Iterator[Span]:
-    """The batches that must be dealt again if all these accounts end."""
-    for account in map(Account.from_text, texts):
-        yield from (*account.uncarried(), *account.ahead())
 
 
 def _short(spans: Iterable[Span]) -> Iterator[Span]:

@@ -9,11 +9,12 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from swarmfill.data import batch_notes, spans
+from swarmfill.data import batch_notes, ledger, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.dealing import Deal
 from swarmfill.data.hands import Screen, trusting
 from swarmfill.data.leases import Account, Lease, Origin
+from swarmfill.data.ledger import Ledger
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.settling import Settlement
@@ -52,28 +53,25 @@ def staying(update: Update) -> set[str]:
 class Lender:
     def __init__(self, sampler: Sampler) -> None:
         self._sampler = sampler
-        self._open: tuple[BatchPool, dict[str, Account]] | None = None
-        self._written: tuple[dict[str, str], dict[str, Account]] | None = None
-        """The texts that it last wrote, and their accounts, which it need not parse again."""
+        self._open: tuple[BatchPool, Ledger] | None = None
+        self._closed: Ledger | None = None
+        """As it last wrote it, so that it need not be parsed again."""
 
     @property
     def holders(self) -> Collection[str]:
         return list(self._sampler.state["leases"])
 
     def lease(self, name: str) -> Lease:
-        if not (text := self._sampler.state["leases"].get(name)):
+        if name not in (state := dict(self._sampler.state))["leases"]:
             return Lease()
-        account, state = Account.from_text(text), dict(self._sampler.state)
+        account = ledger.one(state, name)
         return Lease(account.number, account.first, tuple(account.ahead()), Origin(state))
 
     def used(self) -> int:
         """How many samples have been trained on or given up, in all epochs."""
-        state, written = dict(self._sampler.state), self._written
-        is_known = written and written[0] == state["leases"]
-        texts = state["leases"].values()
-        accounts = written[1].values() if written and is_known else map(Account.from_text, texts)
+        state = dict(self._sampler.state)
         waiting = (*state["returned"], *state["quarantine"], *state["aside"])
-        ahead = sum(map(spans.samples_in, waiting)) + sum(map(Account.samples_ahead, accounts))
+        ahead: int = sum(map(spans.samples_in, waiting)) + state["lent"]
         return max(dealt_in(state) - ahead, 0)
 
     def lapsed(self, update: Update) -> set[str]:
@@ -81,27 +79,23 @@ class Lender:
         return set(self.holders) - staying(update)
 
     @contextlib.contextmanager
-    def changing(self) -> Iterator[tuple[BatchPool, dict[str, Account]]]:
+    def changing(self) -> Iterator[tuple[BatchPool, Ledger]]:
         """Reads the state, and writes it at the end. Calls inside share that work."""
         if self._open:
             yield self._open
             return
         state, pool = self._sampler.state, self._sampler.open_pool()
-        written, self._written = self._written, None
-        if written and list(written[0].items()) == list(state["leases"].items()):
-            accounts = written[1]
-        else:
-            accounts = {name: Account.from_text(text) for name, text in state["leases"].items()}
+        closed, self._closed = self._closed, None
+        accounts = closed if closed is not None and closed.is_of(state) else Ledger(state)
         self._open = pool, accounts
         try:
             yield self._open
         finally:
             self._open = None
-        texts = {name: account.to_text() for name, account in accounts.items()}
-        state["leases"], self._written = dict(texts), (texts, accounts)
-        lent = [span for account in accounts.values() for span in account.spans]
-        plain = [span.start for span in lent if not span.noted]
-        pool.commit([span for span in lent if span.noted], plain)
+        noted = _with_records(accounts)
+        values, plain = accounts.close()
+        self._closed = accounts
+        pool.commit(noted, plain, values)
 
     def settle(
         self,
@@ -130,8 +124,21 @@ class Lender:
             settlement, banned = self._sampler.settlement(pool, update), pool.banned
             settlement.held = doubted
             absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
-            for name, account in list(accounts.items()):
+            advanced, unusual = list[str](), {*ending, *failed}
+            for offered in sync.offered.values() if sync else ():
+                unusual.update(name for name in reports if not offered.get(name))
+            for name in list(accounts):
                 report, believed = reports.get(name), name not in doubted
+                if not (report or name in ending):
+                    continue
+                if report and not report.notes and name not in unusual:
+                    has_any = accounts.advance(name, report.lease, report.reached, bool(sync))
+                    if has_any and believed:
+                        pool.health.note_success(name)
+                    if has_any is not None:
+                        advanced.append(name)
+                        continue
+                account = accounts[name]
                 if is_current := report is not None and report.lease == account.number:
                     assert report
                     failure = Note(faulty=False) if name in failed else None
@@ -163,6 +170,8 @@ class Lender:
                     pool.put(rest)
                 else:
                     pool.put(ahead)
+            for part, offered in sync.offered.items() if sync else ():
+                accounts.carry(part, advanced, offered)
             _count_deaths(settlement, accounts, absent, hung)
             if update.departed or pool.banned != banned:
                 alone = update.size - len(update.departed) == 1
@@ -194,25 +203,23 @@ class Lender:
         """
         with self.changing() as (pool, accounts):
             departed, wants, joiners = set(update.departed), {}, []
-            is_streaming = any(account.carried for account in accounts.values())
+            is_streaming, counts = accounts.is_streaming, accounts.counts_ahead()
             for name in names:
-                if name not in departed:
-                    if not (account := accounts.get(name)):
-                        account = accounts[name] = Account(update.step)
-                        joiners += [name] if is_streaming else []
-                    count = account.end - account.first
-                    if count < least:
-                        wants[name] = most - count
+                if name not in counts and name not in departed:
+                    accounts.add(name, Account(update.step))
+                    joiners += [name] if is_streaming else []
+                if (count := counts.get(name, 0)) < least and name not in departed:
+                    wants[name] = most - count
             pool.set_size(update.size - len(departed))
             if wants:
-                deal = Deal(pool, update, list(accounts), wants, screen)
+                deal = Deal(pool, update, tuple(accounts), wants, screen)
                 pace = self._sampler.state["inner_steps"]
                 for name, hand in deal.hands(_with_records(accounts), pace, joiners, most).items():
                     accounts[name].add(hand)
 
 
-def _with_records(accounts: Mapping[str, Account]) -> list[Span]:
-    return [s for account in accounts.values() for s in account.spans if s.noted]
+def _with_records(accounts: Ledger) -> list[Span]:
+    return [span for noted in accounts.with_records().values() for span in noted]
 
 
 def _take_report(
@@ -262,15 +269,17 @@ def _suspects(
 
 def _count_deaths(
     settlement: Settlement,
-    accounts: Mapping[str, Account],
+    accounts: Ledger,
     absent: Collection[str],
     hung: Collection[str],
 ) -> None:
     """A batch that is lent again may still be blamed for the death of its earlier holder."""
+    noted = accounts.with_records() if settlement.awaits_workers else {}
     places = [
-        (account.spans, at)
-        for account in (accounts.values() if settlement.awaits_workers else ())
-        for at, span in enumerate(account.spans)
+        (accounts[name].spans, at)
+        for name, own in noted.items()
+        if any(span.record.missing for span in own)
+        for at, span in enumerate(accounts[name].spans)
         if span.record.missing
     ]
     judged = settlement.finish(absent, hung, [held[at] for held, at in places])
@@ -279,7 +288,7 @@ def _count_deaths(
 
 
 def _end_dangerous_leases(
-    pool: BatchPool, accounts: dict[str, Account], banned: frozenset[int], alone: bool
+    pool: BatchPool, accounts: Ledger, banned: frozenset[int], alone: bool
 ) -> None:
     """Ends each lease with a batch ahead that would not be dealt now. That costs only time."""
     out = (*pool.quarantine, *_with_records(accounts))

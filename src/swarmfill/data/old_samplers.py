@@ -6,8 +6,11 @@ import bisect
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from swarmfill.data import quarantine
+import msgspec
+
+from swarmfill.data import ledger, quarantine
 from swarmfill.data.catalog import Catalog, Kept
+from swarmfill.data.leases import Account
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
 from swarmfill.data.shuffle import Edition
@@ -63,6 +66,14 @@ def one_source(saved: Mapping[str, Any]) -> dict[str, Any]:
         "catalog": Catalog((Kept(PLAIN, tuple(editions)),)).to_text(),
         "phases": [Phase(0, None, (0,), (0,), (1,), 1.0, 0).to_text()],
     }
+
+
+def leases(saved: Mapping[str, Any]) -> dict[str, Any]:
+    """Each account was one text."""
+    accounts = ledger.Ledger(ledger.none())
+    for name, text in saved["leases"].items():
+        accounts.add(name, msgspec.json.decode(text, type=Account))
+    return accounts.close()[0]
 
 
 def _unpacked(batches: Iterable[Any]) -> Iterator[Mapping[str, Any]]:

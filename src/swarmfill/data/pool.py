@@ -6,8 +6,11 @@ import bisect
 import itertools
 import logging
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from swarmfill.data import quarantine, spans
 from swarmfill.data.catalog import STREAM_SPACE
@@ -22,6 +25,7 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 _MAX_ASIDE = 1024
 """Beyond so many batches, the earliest have their last try before their epoch's end."""
 _FRESH_PER_SHORT = 32
+_NO_STARTS = np.empty(0, np.int64)
 
 
 class BatchPool:
@@ -52,10 +56,16 @@ class BatchPool:
         self._dangerous_samples: dict[tuple[int, ...], frozenset[int]] = {}
         self._barred: list[Span] = []
 
-    def commit(self, lent: Iterable[Span] = (), plain: Iterable[int] = ()) -> None:
+    def commit(
+        self,
+        lent: Iterable[Span] = (),
+        plain: NDArray[np.int64] = _NO_STARTS,
+        leases: Mapping[str, Any] = {},
+    ) -> None:
         """Writes the state in one call, since the trainer may ask for the epoch at any moment.
 
         `lent` are the spans in leases that have a record, and `plain` are the starts of the rest.
+        `leases` has the state's other values that change with those.
         """
         lent, returned, supply = list(lent), list(map(sorted, self._returned)), self.supply
         for aside in self._aside:
@@ -65,13 +75,12 @@ class BatchPool:
                 self.quarantine.append(spans.from_text(aside.pop(0)).noting(aside=False))
         starts = [span.start for span in (*self.quarantine, *lent) if not span.record.owed]
         starts += (spans.from_text(texts[0]).start for texts in returned if texts)
-        starts += plain
-        first_open, *lab_open = self._firsts(starts)
+        first_open, *lab_open = self._firsts(np.append(plain, np.array(starts, np.int64)))
         supply.has_fresh(0)  # Plans the next phases, so that no reader of the state has to.
         if supply.has_new_phases:
             texts = itertools.chain(*returned, *self._aside)
             others = (*map(spans.from_text, texts), *self.quarantine, *lent)
-            supply.keep_only([*starts, *(span.start for span in others)])
+            supply.keep_only([*plain.tolist(), *(span.start for span in others)])
         waiting, retried = (
             [span for span in each if span.record.owed and self.order.exists(span.start)]
             for each in (self.quarantine, lent)
@@ -79,7 +88,7 @@ class BatchPool:
         if waiting:
             self._note_dangerous(lent)
         self._state.update(
-            supply.saved(),
+            {**supply.saved(), **leases},
             steps=self.step,
             batch_size=supply.batch_size,
             returned=list(itertools.chain(*returned)),
@@ -111,6 +120,15 @@ class BatchPool:
 
     def has_fresh(self, stream: int = 0) -> bool:
         return self.supply.has_fresh(stream)
+
+    def out(self) -> list[int]:
+        """By stream, how many samples have been handed out, and have not come back."""
+        found = [position % STREAM_SPACE for position in self.supply.nexts]
+        for stream, texts in enumerate(zip(self._returned, self._aside, strict=True)):
+            found[stream] -= sum(map(spans.samples_in, itertools.chain(*texts)))
+        for span in self.quarantine:
+            found[self.stream_of(span)] -= span.size * span.count
+        return found
 
     def put(self, returned: Iterable[Span]) -> None:
         for span in returned:
@@ -203,9 +221,10 @@ class BatchPool:
         candidates, self.quarantine = self.quarantine, []
         ready, unscreened = [], []
         for span in sorted(candidates, key=lambda span: span.start):
-            record, pressing = span.record, self.is_pressing(span)
+            record = span.record
+            pressing = record.lost == 1 and self.is_pressing(span)  # No other wait asks.
             waits = self.health.waits(record, self.step, self._alone, pressing, pace)
-            waits |= self.stream_of(span) in unread
+            waits = waits or (bool(unread) and self.stream_of(span) in unread)
             if waits or not self.order.exists(span.start) or (wary and record.missing):
                 self.quarantine.append(span)
             elif not record.without or self.order.samples(span):
@@ -271,25 +290,23 @@ class BatchPool:
         edges = [0, *(bisect.bisect(texts, key) for key in keys), len(texts)]
         return [texts[first:stop] for first, stop in itertools.pairwise(edges)]
 
-    def _firsts(self, starts: list[int]) -> list[int | None]:
+    def _firsts(self, starts: NDArray[np.int64]) -> list[int | None]:
         """Each stream's least."""
-        if len(streams := self.supply.streams) == 1:
-            return [min(starts, default=None)]
-        starts.sort()
-        edges = [
-            *(bisect.bisect_left(starts, each * STREAM_SPACE) for each in streams),
-            len(starts),
-        ]
-        return [
-            starts[first] if first < stop else None for first, stop in itertools.pairwise(edges)
-        ]
+        found: list[int | None] = []
+        for stream in self.supply.streams:
+            first = int(starts.min()) if len(starts) else None
+            found.append(
+                first if first is None or self.catalog.stream_of(first) == stream else None
+            )
+            starts = starts[starts >= (stream + 1) * STREAM_SPACE]
+        return found
 
     # Samples that may end workers.
 
     def _note_dangerous(self, lent: Sequence[Span]) -> None:
         # A restore can lower `epochs`. A batch beyond the end is never tried, so it bars nothing.
-        out = (span for span in (*self.quarantine, *lent) if self.order.exists(span.start))
-        self._dangerous = [span for span in out if quarantine.is_dangerous(span.record)]
+        out = (span for span in (*self.quarantine, *lent) if quarantine.is_dangerous(span.record))
+        self._dangerous = [span for span in out if self.order.exists(span.start)]
         self._dangerous_epochs = sorted({*map(self.epoch_of, self._dangerous)})
         self._dangerous_samples = {}
 
@@ -315,6 +332,8 @@ class BatchPool:
 
     def _screened(self, span: Span) -> list[Span]:
         """The pieces that may be dealt, without their banned samples. The rest go to quarantine."""
+        if not (self.banned or self._dangerous):
+            return [span]
         banned = self.order.find(span, self.banned)
         barring = self.order.find(span, self._barring_samples(span))
         if not (banned or barring):

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from swarmfill.data import leases, old_samplers, parts, revising, sources
+from swarmfill.data import ledger, old_samplers, parts, revising, sources
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.spans import Record, Span, trimmed
@@ -48,7 +48,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "next": 0,  # The first position of stream 0 that was never handed out.
         "returned": [],  # Spans with no record, as text and in order.
         "quarantine": [],  # Those with a record, and those that wait for one of them.
-        "leases": {},  # By worker, its `Account` as text.
+        **ledger.none(),
         "open": None,  # The first position in those three that is not merely owed.
         "lab_next": [],  # The same two for the labs' streams.
         "lab_open": [],
@@ -77,7 +77,12 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
         return copied(saved) | {"parts": list(saved.get("parts", ()))}
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
-        return _empty_state(saved["made_with"]) | kept | old_samplers.one_source(saved)
+        return (
+            _empty_state(saved["made_with"])
+            | kept
+            | old_samplers.one_source(saved)
+            | old_samplers.leases(saved)
+        )
     settings, values, unused = old_samplers.read(saved, seed)
     state = _empty_state(settings) | copy.deepcopy(values)
     pool = BatchPool(state)
@@ -138,8 +143,8 @@ def is_same(ours: Any, theirs: Any) -> bool:
 def end_leases(state: dict[str, Any]) -> BatchPool:
     """Gives a pool that has all their unused batches back. The caller must `commit` it."""
     pool = BatchPool(state)
-    pool.put(leases.unused(state["leases"].values()))
-    state["leases"] = {}
+    pool.put(ledger.unused(state))
+    state |= ledger.none()
     return pool
 
 

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from swarmfill.data import batch_notes, catalog, leases, resuming, sources, spans, standing
+from swarmfill.data import batch_notes, catalog, ledger, resuming, sources, spans, standing
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
 from swarmfill.data.order import SampleOrder
@@ -209,8 +209,8 @@ class Sampler:
         for share in shares.values():  # These were left out through no fault of the batches.
             pool.put(share)
         settlement.finish(update.absent)
-        self.state["leases"], self.was_asked = {}, False
-        pool.commit()
+        self.was_asked = False
+        pool.commit(leases=ledger.none())
         return settlement.overflows
 
     def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
@@ -318,7 +318,7 @@ class Sampler:
     def _deal(self, pool: BatchPool, size: int) -> list[Span]:
         """Takes out one step's batches: those that are ready again, and then fresh ones."""
         pool.set_size(size)
-        pool.put(leases.unused(self.state["leases"].values()))  # From a stage under a DiLoCo.
+        pool.put(ledger.unused(self.state))  # From a stage under a DiLoCo.
         # A voter that leaves is absent for some steps before the record that says why. The only
         # worker that is present must not get a batch that may just have ended the other.
         ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)
@@ -349,8 +349,7 @@ class Sampler:
             if not inner_step:
                 self._deal(pool := self.open_pool(), size)
                 pool.step += 1
-                self.state["leases"] = {}
-                pool.commit()
+                pool.commit(leases=ledger.none())
 
     def _name_replaced(self) -> None:
         """Warns of each setting of this worker's that a join has replaced with the run's."""

@@ -132,7 +132,7 @@ class Settlement:
         if not (stream := pool.stream_of(span)):
             return update.size - len(held)
         members = {*update.contributors, *update.nonfinite, *update.absent}.difference(held)
-        return len(pool.catalog.readers(stream, members))
+        return len(pool.catalog.readers(stream, tuple(members)))
 
     def _sentenced(self, span: Span, alone: bool) -> list[Span]:
         """What is left of it, after the deaths that it has been through."""

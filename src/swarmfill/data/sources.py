@@ -26,7 +26,7 @@ PLAIN = "data"
 """The name of a plain sampler's only source."""
 SOURCE_SPACE = 10**14
 """In a mixture, a sample's number is its index, plus so many times its source's slot."""
-MOST_SOURCES, _MOST_STAGES = 4096, 1000
+MOST_SOURCES, _MOST_STAGES, _MOST_WEIGHTS = 4096, 1000, 20_000
 _NAME = re.compile(r"[\w.:/+-]{1,64}")
 _LONGEST_FINGERPRINT = 256
 
@@ -93,6 +93,10 @@ def declared(sources: Mapping[str, Source | None], epochs: float | None) -> str:
     kept = [each for each in found.values() if each]
     if 0 < len(unweighed) < len(kept):
         raise ConfigError(f"Give every source a weight, or none. {unweighed[0]!r} has none.")
+    if sum(len(each.weights) for each in kept) > _MOST_WEIGHTS:
+        raise ConfigError(
+            f"The sources may have {_MOST_WEIGHTS:,} weights in all. Use fewer steps."
+        )
     if not any(weight for each in kept for _, weight in each.weights):
         raise ConfigError("A sampler needs a source whose weight is above 0.")
     return msgspec.json.encode(found, order="sorted").decode()

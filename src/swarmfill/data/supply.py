@@ -11,7 +11,7 @@ from typing import Any
 import xxhash
 from msgspec.structs import replace
 
-from swarmfill.data import phases
+from swarmfill.data import phases, spans
 from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
@@ -111,7 +111,7 @@ class Supply:
     def keep_only(self, positions: Iterable[int]) -> None:
         """Forgets each ended phase that has none of these positions."""
         texts = self._state["phases"]
-        starts = [phases.from_text(text).start for text in texts]
+        starts = list(map(spans.turn_of, texts))
         used = {bisect.bisect(starts, each) - 1 for each in (*positions, *self.nexts)}
         self._state["phases"] = [texts[at] for at in sorted(used)]
 

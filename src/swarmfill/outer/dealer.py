@@ -7,7 +7,8 @@ from time import monotonic
 from typing import NamedTuple
 
 from swarmfill.data.hands import trusting
-from swarmfill.data.leases import Account, Lease
+from swarmfill.data.leases import Lease
+from swarmfill.data.ledger import Ledger
 from swarmfill.data.lending import Carried, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer.header import Header
@@ -58,7 +59,11 @@ class Dealer:
             for sync in outcome.syncs
         }
         with lender.changing() as (pool, accounts):
-            void = {n for n, h in headers.items() if n in accounts and h.void == accounts[n].number}
+            void = {
+                n
+                for n, h in headers.items()
+                if h.void is not None and n in accounts and h.void == accounts[n].number
+            }
             lender.settle(
                 update,
                 {name: header.report for name, header in headers.items()},
@@ -83,16 +88,18 @@ class Dealer:
         update: Update,
         headers: Mapping[str, Header],
         hung: set[str],
-        accounts: Mapping[str, Account],
+        accounts: Ledger,
     ) -> set[str]:
         """The holders whose leases end although they are still members."""
         absent = [name for name in update.absent if name in accounts]
         self._absent_at = {name: self._absent_at.get(name, monotonic()) for name in absent}
         lagging = {n for each in headers.values() for n in each.lagging if n in self._absent_at}
         most = MOST_ROUNDS_OWED * self._schedule.inner_steps
-        overdue = {name for name, account in accounts.items() if account.unsent() > most}
+        overdue = accounts.far_behind(most)
         # A trainer that only pauses or lags keeps its batches, unless another has none.
-        empty = (name for name, account in accounts.items() if account.first == account.end)
-        if (hung or lagging) and any(name in headers and name not in hung for name in empty):
+        counts = accounts.counts_ahead() if hung or lagging else {}
+        if any(
+            not count and name in headers and name not in hung for name, count in counts.items()
+        ):
             overdue |= hung | lagging
         return overdue

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -50,7 +51,7 @@ class Outcome(NamedTuple):
     @property
     def contributors(self) -> tuple[str, ...]:
         """The workers whose offers counted in any of the syncs."""
-        return tuple(self._weights())
+        return tuple(dict.fromkeys(itertools.chain(*(sync.counted for sync in self.syncs))))
 
     @property
     def loss(self) -> float:

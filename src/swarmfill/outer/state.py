@@ -83,6 +83,7 @@ class OuterState:
         self.seals = Seals(fused=True, own=self.names)
         self._passes = Passes()
         self._spoiled: set[str] = set()
+        self._last_notes: tuple[object, dict[str, Header]] = None, {}
 
     def carry_buffers(self, values: int) -> None:
         """Sets how many buffer values are synced. Each offer ends with a window of them."""
@@ -112,7 +113,7 @@ class OuterState:
 
     def touches(self, update: Update) -> list[str]:
         """The parts that `apply` may write."""
-        headers = notes_of(last_word.heard(update)[0], Header)
+        headers = self._headers(last_word.heard(update)[0])
         return [self.names[self.part(self.syncs + at)] for at in range(self._due(headers))]
 
     def apply(self, update: Update, in_scope: Callable[[str], bool] = lambda _: True) -> Outcome:
@@ -184,13 +185,20 @@ class OuterState:
             has_stopped = all_rest or any(each.draining for each in headers)
         self.stopped_at = self.trained_to if has_stopped else 0
 
+    def _headers(self, update: Update) -> dict[str, Header]:
+        """`touches` and `apply` both read them."""
+        notes, headers = self._last_notes
+        if notes is not update.notes:
+            self._last_notes = update.notes, (headers := notes_of(update, Header))
+        return headers
+
     def _due(self, headers: Mapping[str, Header]) -> int:
         """How many of the step's syncs some trainer has reached."""
-        due = max((min(each.due, len(each.entries)) for each in headers.values()), default=0)
+        due = max(map(min, {(each.due, len(each.entries)) for each in headers.values()}), default=0)
         return max(min(due, len(self.names)), 0)  # No part comes twice.
 
     def _decide(self, update: Update) -> Outcome:
-        headers = notes_of(update, Header)
+        headers = self._headers(update)
         if not (due := self._due(headers)):
             claims = {name: header.entries[0].claim for name, header in headers.items()}
             return Outcome(headers, memory=self.memory.heard(claims))

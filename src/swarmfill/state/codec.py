@@ -9,7 +9,7 @@ from __future__ import annotations
 import re
 import struct
 from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 
 import msgspec
@@ -68,6 +68,8 @@ def _tag(value: Any, reduce: Reduce | None, path: str, depth: int) -> tuple[str,
     if kind is float:
         return name, _FLOAT.pack(value)
     if name in _MAPPINGS:
+        if depth < MAX_DEPTH and _are_ascii(value) and _are_ascii(value.values()):
+            return name, [(("str", key), ("str", item)) for key, item in value.items()]
         return name, [
             (
                 _tag(key, reduce, path, depth + 1),
@@ -75,6 +77,8 @@ def _tag(value: Any, reduce: Reduce | None, path: str, depth: int) -> tuple[str,
             )
             for key, item in value.items()
         ]
+    if kind is list and depth < MAX_DEPTH and _are_ascii(value):
+        return name, [("str", item) for item in value]
     if name in _SEQUENCES:
         items = [
             _tag(item, reduce, child_path(path, at), depth + 1) for at, item in enumerate(value)
@@ -83,6 +87,11 @@ def _tag(value: Any, reduce: Reduce | None, path: str, depth: int) -> tuple[str,
             items.sort(key=msgspec.msgpack.encode)
         return name, items
     return name, value
+
+
+def _are_ascii(items: Collection[Any]) -> bool:
+    """A sampler has thousands of such texts, which are encoded in every step."""
+    return {*map(type, items)} == {str} and all(map(str.isascii, items))
 
 
 def type_name(data: bytes) -> str:

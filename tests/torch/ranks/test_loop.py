@@ -186,6 +186,25 @@ def test_weights_add_up_and_a_batch_with_fewer_samples_than_ranks_counts_once(la
     assert [end[2] for end in ends] == [[1.5, 1.5]] * 4
 
 
+def mixing(config):
+    model, seen = nn.Embedding(60, 4), []
+    fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
+    sources = {"a": swarmfill.Source(36, weight={0: 1, 12: 3}), "b": swarmfill.Source(24, weight=1)}
+    sampler = swarmfill.Sampler(sources, {0: 2, 8: 4})
+    replica = Replica(model, torch.optim.SGD(model.parameters()), sampler=sampler)
+    with replica.found(config) as worker:
+        for samples in worker.batches({"a": range(36), "b": range(36, 60)}):
+            model(samples).sum().backward()
+            worker.commit()
+            seen += samples.tolist()
+    return seen
+
+
+def test_ranks_divide_a_mixtures_batches(lab):
+    first, second = lab.run(2, mixing, lab.config("a"))
+    assert {*first, *second} == set(range(60)) and len({*first} & {*second}) <= 2
+
+
 def steady(config, scheme):
     job = Job(scheme, "plain")
     with job.replica.found(config) as worker:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from swarmfill.data import quarantine
@@ -32,11 +32,11 @@ class _EpochPool(BatchPool):
     end: int
     """The position at which the next epoch begins."""
 
-    def commit(self, lent: Iterable[Span] = (), plain: Iterable[int] = ()) -> None:
+    def commit(self, *args: Any, **kwargs: Any) -> None:
         position = self.supply.nexts[0]
         if (left := -position % self._state["length"]) <= self.order.dropped:
             self.supply.move(0, position + left)  # They would make a step alone.
-        super().commit(lent, plain)
+        super().commit(*args, **kwargs)
 
     def has_fresh(self, stream: int = 0) -> bool:
         return super().has_fresh(stream) and self.supply.nexts[stream] < self.end

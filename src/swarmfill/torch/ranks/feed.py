@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from swarmfill.data import ledger
 from swarmfill.data.leases import Lease
 from swarmfill.data.outages import Usual
 from swarmfill.data.sampler import Sampler
@@ -76,7 +77,7 @@ class Feed:
     def hand_out(self) -> None:
         if sampler := self._sampler:
             # One call copies it all, so no other thread runs in between.
-            state = {**sampler.state, "leases": {}}
+            state = sampler.state | ledger.none()
             packed = msgspec.msgpack.encode(
                 [state, sampler.lease, sampler.in_hand, sampler.usual_reads]
             )

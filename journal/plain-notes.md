@@ -1,0 +1,47 @@
+# A usual note opens no account, and is not judged in full
+
+**Problem.** Every member reads every member's note in each sync, screens the offers and settles the leases. Among 1,000 workers that took 42 ms of each 400, and 67 ms with a mixture of 100 sources, whose labs' batches cut each lease into about 25 spans.
+The aims were 15 ms in all, and 10 for the sampler. The notes were 157 KB of each record.
+
+The floor is to decode 1,000 notes, about 1.5 ms, and to copy and encode 2 MB of state, about 1 ms.
+
+## Where the time went
+
+A profile of the mixture among 1,000 gave these shares. Encoding the state's values had 28%, most of it the screening's eleven values for each worker. Counting the samples in leases had 19%, screening 16%, writing the accounts as text 12%, settling 9%, and decoding the notes twice 4%.
+
+## The changes
+
+They were measured one after the other, on busy cores, with the mixture. Those cores gave 120 ms at the start.
+
+| change | a sync, ms | the sampler's share |
+| --- | --- | --- |
+| At first | 120 | 68 |
+| The leases' moving numbers are two tables, and a lease's spans are rewritten only when it is opened. The standings are one value. Lists of ASCII texts are tagged without recursion. | 27.5 | 11.7 |
+| A trusted worker's offer that is in line skips the rest of `judge`. The notes are decoded once. The spans' table is joined from bytes. | 18.4 | 9.9 |
+| A lab's few batches go in one turn of a lease. The state shrank from 2.7 MB to 2.0. | 16.7 | 8.5 |
+
+**The ledger** (`data/ledger.py`). A report that only moves a lease on changes two numbers in its row. Anything else opens the `Account`, and takes the path that it always took: a note, a missed sync, a batch with a record, a refill, an end. About 30 of 1,000 are opened in a sync.
+What is lent and what is open come from array operations on all spans. Used spans stay in a lease's text until it is next opened, which happens at the same step on every member.
+
+**The notes** stay MessagePack, in its shortest form: whole floats as integers, trailing defaults left out, and sizes and timings in 32 bits. That took 157 KB to 92, with no change to what reads them.
+
+**Not built: rows of fixed width,** which were the first plan. They would save about 3 ms of decoding and perhaps 25 KB more. But the books, the pace, the progress and the screening all read headers, and each would need a second form.
+
+## The result
+
+These are CPU times from `python benchmarks/group/sampler.py 160 1000`, with and without `--sources 100`, in one run on an idle core of a busy machine. Each is the median, with the worst sync in brackets. "Before" is 1d93c143.
+
+| workers | sources | a sync: before | now | the sampler: before | now | after a quarter die: before | now |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 160 | 1 | 6.9 (8.5) | 2.8 (3.6) | 2.4 | 1.2 | 7.8 (11) | 3.3 (6.3) |
+| 160 | 100 | 9.8 (11) | 3.2 (3.6) | 5.4 | 1.6 | 11 (13) | 4.1 (7.6) |
+| 1,000 | 1 | 42 (77) | 16 (28) | 15 | 7.2 | 59 (109) | 19 (49) |
+| 1,000 | 100 | 67 (74) | 17 (19) | 39 | 8.5 | 88 (117) | 21 (56) |
+
+## Checks
+
+`tests/outer/test_plain_notes.py` plays the stories with both short cuts turned off, and requires the same state after each step. It also requires that a member which parses the leases anew writes the same bytes as one that has kept them.
+
+## What is left
+
+After a quarter of the workers die, thousands of suspect spans wait in the quarantine, which is still parsed, screened and written whole in each sync. For about a round, a sync then takes up to three times as long.
