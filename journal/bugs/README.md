@@ -831,6 +831,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
 | 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
 | 3 | [A corrupt file with samples in most batches ended the worker after five minutes](corrupt-share-ends-workers.md) | Fixed |
+| 3 | [A data set that cannot seek ended the worker with a bare `TypeError`](stream-is-a-bare-type-error.md) | Fixed |
 | 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
 | 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
