@@ -60,8 +60,8 @@ def find(
 ) -> Holdouts | None:
     """None while the sum waits for more than `most` members, or for their trainers.
 
-    What the `spared` lack or owe is put down to the other ends. The `suspects` answer for all
-    their edges that are moving.
+    What the `spared` lack or owe is put down to the other ends, however many stand still. The
+    `suspects` answer for all their edges that are moving.
     """
     lacks, unheard, hidden, now_s = reports
     most -= len(unheard) + sum(lack.hop is Hop.FROM_TRAINER for lack in lacks.values())
@@ -76,6 +76,7 @@ def find(
     )
     still = frozenset(edge for edge in edges if edge[0] in lacks[edge[1]].still)
     forced = {a for edge in edges for a, b in (edge, edge[::-1]) if b in spared and a not in spared}
+    most += len(forced.intersection(end for edge in still for end in edge))
     forced |= {end for edge in edges - still for end in edge}.intersection(suspects).difference(
         spared
     )
