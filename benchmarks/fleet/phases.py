@@ -81,12 +81,12 @@ class Joiner:
         self.life, self.machine, self.tries = lives[-1], machine, len(lives)
         self.started_s, life = lives[0].start["at"], lives[-1]
         phases = life.entry.get("phases", {})
-        joined_s = life.join.get("at", math.inf)
+        pulled_from_s = life.join.get("at", math.inf) - phases.get("called", 0)  # An early pull.
         counted = (each["at"] for each in life.commits if each["counted"])
         ends = {
             "imports": lives[0].call.get("at", math.inf),
-            "donors found": joined_s + phases.get("pin", math.inf),
-            "pull": joined_s + phases.get("pull", math.inf),
+            "donors found": pulled_from_s + phases.get("pin", math.inf),
+            "pull": pulled_from_s + phases.get("pull", math.inf),
             "member": life.entry.get("at", math.inf),
             "work counted": next(counted, math.inf),
         }
