@@ -45,3 +45,20 @@ The marks were tuned a little after these runs, which added about a third to the
 - **Trusting that a plan is final.** A turn that began a part again left it free, and nothing asked for the next. One draw took 0.63 s for 0.35.
 
 Rarer turns also exposed a flaw that the timer had hidden by luck. Two slow donors that held each other's spare shards were never relieved, and one draw took three times its bound.
+
+## In a crowd
+
+Turns in a crowd were already 35 ms apart, so events alone gain little there. Four more changes followed from a profile.
+
+- A joiner's pool gets its pages as its peers use them, and the rest after it has been whole for eight steps. Mapping it took 0.33 core-seconds of each join. A member still maps its pool ahead of need, since a lone join would otherwise wait for page faults.
+- A donor with more than two joiners grants them one stream for each 4 MiB of state in all, and four each at least. Streams beyond that end before their key exchange. It cannot stop them from being dialled, since a far joiner hears of the crowd two round trips later, and a lone one must not wait that long.
+- A joiner tells its peers of new parts and claims at most every 2 ms for each peer, up to 50 ms.
+- A donor takes a turn for each order, and otherwise every 50 ms. It looks every 10 ms only while it throttles a lone near joiner, warms streams, or has orders that wait for room.
+
+These are the first 12 joiners of `pile-up` on seven donors, with clocks slowed by half on eleven busy cores. The second column also has the native handshakes.
+
+| | 485f73b7 | on events | and those four |
+| --- | --- | --- | --- |
+| core-seconds in all | 57.9, 62.1 | 54.1, 58.1 | 51.1 |
+| a joiner's streams at its end | 148, 166 | 160, 140 | 68 |
+| news that a joiner gets | 421, 496 | 471, 417 | 342 |

@@ -30,6 +30,7 @@ import psutil
 from benchmarks.real import memory, plain_tcp
 from benchmarks.real.site import Site, open_site
 from swarmfill.net.authority import throwaway_run
+from swarmfill.transfer.serve.pool import STOCKING_BUDGET
 
 Json = dict[str, Any]
 SETTLE_S = 1.5
@@ -94,6 +95,8 @@ class Group:
                 "discovery": False,
                 "reuse_state": not joins,
             }
+            if options.packed and not joins:
+                config["snapshot_budget_bytes"] = round(STOCKING_BUDGET * 4.2e9 * options.billions)
             job = vars(options) | {"name": host, "config": config, "folder": str(folder)}
             if joins:
                 self._site, self._job = site, job | {"founders": 0, "cores": cores[-own:]}
@@ -251,6 +254,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--pause-s", type=float, default=0, help="more of the program's start, as for its GPUs")
     add("--joiner-cores", type=int, default=0, help="keep so many cores to the joiner alone")
     add("--quiet-s", type=float, default=3, help="for the usual step; a round takes 40")
+    add("--packed", action="store_true", help="let the donors keep their parts packed")
     add("--checkpoint", action="store_true", help="time a checkpoint to TMPDIR, and no join")
     add("--cold", action="store_true", help="do not have the host supply the memory beforehand")
     add("--no-plain-tcp", dest="plain_tcp", action="store_false")

@@ -9,6 +9,7 @@ import pytest
 from swarmfill.bulk import blocks, streams
 from swarmfill.bulk.flow import Flow, Intake, Reading
 from swarmfill.bulk.rates import RateMeter
+from swarmfill.bulk.streams import granted_streams
 from swarmfill.transfer.serve import donor
 from swarmfill.transfer.ticks import Coalesced
 
@@ -72,3 +73,12 @@ def test_a_donor_is_not_taken_for_slow_while_a_burst_gets_going():
     assert not donor._is_slow([0, 0, 2e6, 0, 9e6, 4e7, 2e8])
     assert donor._is_slow([0, 1e7, 5e7, 6e7, 4e7, 6e7, 6e7, 5e7]) and donor._is_slow([0, 6e7] * 15)
     assert not donor._is_slow([9e8] * 30)
+
+
+def test_a_sender_grants_a_crowd_few_streams_and_a_lone_receiver_all_it_dials():
+    small, large = 300_000_000, 27_000_000_000
+    assert granted_streams([], 0, small) == granted_streams([], 0, 0) == 256
+    assert granted_streams([64], 0, small) == 128
+    assert granted_streams([], 24, small) == granted_streams([4] * 24, 0, small) == 4
+    assert granted_streams([4] * 24, 0, large) == 10
+    assert granted_streams([128, 128], 0, large) == 4

@@ -1,5 +1,6 @@
 """Hashing and copying, and the window in which the state may be read."""
 
+import contextlib
 import copy
 import mmap
 import random
@@ -18,6 +19,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.state import tree
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.serve import ipc, shared
+from swarmfill.transfer.serve.pool import ShardPool
 from tests.transfer.rig import blank, make_state, resident_bytes, same, stamp
 from tests.transfer.streams import wait_until
 
@@ -233,3 +235,21 @@ def test_sizing_the_pool_reads_none_of_the_state(rig, monkeypatch):
     wait_until(lambda: member.server.state_reader._layouts.latest)
     with member.server.changing():
         assert not read
+
+
+def test_a_joiners_pool_gets_its_pages_only_once_it_has_been_whole_for_a_while():
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    capture, reader = Tree(STATE).capture(), transfer.StateReader(theirs)
+    ours.settimeout(30)
+    with ours, contextlib.closing(reader):
+        reader.publish(1, capture, lacking=((0, 1),))
+        made, memory = shared.receive(ours)
+        while not isinstance(made, ipc.PoolMade):
+            made, memory = shared.receive(ours)
+        assert ShardPool(made, memoryview(memory)).free == made.usual
+        for step in range(2, 6):
+            reader.publish(step, capture)
+        assert not resident_bytes(memory)
+        for step in range(6, 12):
+            reader.publish(step, capture)
+        wait_until(lambda: resident_bytes(memory) >= made.usual * made.slot_bytes)

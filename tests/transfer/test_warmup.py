@@ -187,7 +187,7 @@ def test_every_address_of_a_name_is_warmed(rig, dialer, monkeypatch):
 
 
 def test_one_that_only_prepares_takes_no_streams_from_a_joiner(rig, dialer, monkeypatch):
-    monkeypatch.setattr(donor, "MAX_STREAMS", 16)
+    monkeypatch.setattr("swarmfill.bulk.streams.SENDERS_STREAMS", 16)
     (member,) = rig.start(STATE)
     (peer,) = warmed(dialer, member)
     wait_until(lambda: peer.counters.streams == 16)

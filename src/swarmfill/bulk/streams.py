@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import resource
 import secrets
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmfill import _native
@@ -28,6 +29,8 @@ _HOPED_S, _HOPED_RATE = 4.0, 25e9 / 8
 would carry the load in this time, up to this rate."""
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
+SENDERS_STREAMS, FEW_RECEIVERS, _CROWDS_STREAM_BYTES = 256, 2, 4 << 20
+"""All of a sender's receivers share the first. Each still gets a few if those are used up."""
 _REDIALS = 2
 
 
@@ -105,6 +108,18 @@ def stream_share(senders: int, tuned: bool = False) -> int:
     return max(1, most // max(senders, 1))
 
 
+def granted_streams(others: Sequence[int], arriving: int, size_bytes: int) -> int:
+    """How many a sender accepts from a receiver, beside `others` that have so many each.
+
+    A far receiver dials dozens before it can hear of a crowd, and the rest of those end before
+    their key exchange. A crowd shares only as many as its load pays for.
+    """
+    receivers, shared = len(others) + arriving + 1, SENDERS_STREAMS
+    if receivers > FEW_RECEIVERS:
+        shared = min(shared, size_bytes // _CROWDS_STREAM_BYTES)
+    return max(min(shared // receivers, SENDERS_STREAMS - sum(others)), FEW_STREAMS)
+
+
 def jump_share(senders: int) -> float:
     """The first flights together must not overflow a small machine, whose link is small too."""
     return _CORE_RATE * blocks.cores() / max(senders, 1)
@@ -128,7 +143,8 @@ class Inflow:
 
     def widen(self, endpoint: tuple[str, int], count: int) -> bool:
         """Opens streams until so many were dialed. False once they all fail, again and again."""
-        if self._dialed and not (counters := self.counters).threads:
+        if self._dialed and not self.inlet.counters()[0]:
+            counters = self.counters
             self._redials = 1 + self._redials * (counters.wire_bytes == self._received_bytes)
             self._dialed, self._received_bytes = 0, counters.wire_bytes
         if self._redials > _REDIALS:

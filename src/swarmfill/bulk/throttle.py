@@ -36,9 +36,13 @@ class Throttle:
         self._rates: deque[float] = deque(maxlen=_KEPT_SPANS)
         self._overflowed_at, self._depth_s = -math.inf, 0.0
 
+    @property
+    def is_near(self) -> bool:
+        return self._before.rtt_s < FAR_S
+
     def is_due(self, now: float) -> bool:
         """Reading a path waits for each of its sockets, and a far one has a hundred."""
-        return now - self._seen_at >= (_SPAN_S if self._before.rtt_s < FAR_S else _WARY_S)
+        return now - self._seen_at >= (_SPAN_S if self.is_near else _WARY_S)
 
     def observe(self, now: float, path: Path) -> None:
         span_s, come = now - self._seen_at, path.delivered_bytes - self._before.delivered_bytes

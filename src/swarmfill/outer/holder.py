@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Self, TypeVar
 
-from swarmfill import checkpoint
+from swarmfill import checkpoint, headroom
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError, WorkerClosed
@@ -24,6 +24,7 @@ from swarmfill.start.actions import Start
 from swarmfill.start.runner import Means
 from swarmfill.state.layout import Capture, Description
 from swarmfill.transfer import Puller
+from swarmfill.transfer.serve.pool import STOCKING_BUDGET
 from swarmfill.updates.results import JoinReport, Update
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.joining.preparation import own_port
@@ -35,6 +36,7 @@ T = TypeVar("T")
 _REPAIR_LOOK_S, _STEP_LOOK_S = 1.0, 0.02
 _UPDATE_S = 30.0
 """How long a holder that is catching up waits for any one update to be applied."""
+_LEAST_STOCK_BYTES = 256 << 20
 
 
 class Holder:
@@ -56,7 +58,9 @@ class Holder:
             self._thread.join(_STEP_LOOK_S)
 
     def _enter(self, copies: list[Location], config: Config, start: Start) -> None:
-        self.state, reuses = HeldState(_describe(config, start)), False
+        description = _describe(config, start)
+        config = _with_stock(config, description.nbytes)
+        self.state, reuses = HeldState(description), False
         for path in copies:
             try:
                 checkpoint.restore(self.state, path)
@@ -155,6 +159,14 @@ class Holder:
         trained, now = bool(outcome.contributors), time.monotonic()
         trainers = self._progress.heard(now, update.step, trained, outcome.headers, held)
         self._engine.sidecar.tell(trainers)
+
+
+def _with_stock(config: Config, state_bytes: int) -> Config:
+    """A holder is there to serve, so it keeps a large state packed if its machine has the room."""
+    has_room = _LEAST_STOCK_BYTES < state_bytes < headroom.free_memory_bytes() / 4
+    if config.snapshot_budget_bytes is not None or not has_room:
+        return config
+    return dataclasses.replace(config, snapshot_budget_bytes=round(STOCKING_BUDGET * state_bytes))
 
 
 def _describe(config: Config, start: Start) -> Description:

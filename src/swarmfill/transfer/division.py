@@ -51,6 +51,7 @@ class Shape:
         self.shard_bytes = each = shard_bytes(self.nbytes)
         self.shards = [range(0)]
         """The shard numbers of each part group."""
+        self._fitting: dict[int, frozenset[int]] = {}
         self.sizes: list[int] = []
         self.owners: list[int] = []
         """Each shard's size, and its part group."""
@@ -59,6 +60,13 @@ class Shape:
             self.sizes += (min(each, size - start) for start in range(0, size, each))
             self.owners += [part_group] * (len(self.sizes) - first)
             self.shards.append(range(first, len(self.sizes)))
+
+    def fitting(self, slots: int) -> frozenset[int]:
+        """The part groups that have shards, and no more than a pool of this size holds."""
+        if slots not in self._fitting:
+            sizes = enumerate(map(len, self.shards))
+            self._fitting[slots] = frozenset(n for n, size in sizes if 0 < size <= slots)
+        return self._fitting[slots]
 
     def runs(self, part_groups: Iterable[int]) -> tuple[tuple[int, int], ...]:
         """Returns the shards of these part groups, as `(start, stop)` pairs."""

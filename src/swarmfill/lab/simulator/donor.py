@@ -121,4 +121,5 @@ class Donor:
 
     def _settle(self, at: float, after_s: float) -> None:
         if at == self._settle_at and self._server.settle(self._world.timeline.now):
-            self.settle_soon(_NEWS_S if after_s == _SOON_S else _IDLE_S)
+            is_soon = after_s == _SOON_S or self._server.has_news
+            self.settle_soon(_NEWS_S if is_soon else _IDLE_S)

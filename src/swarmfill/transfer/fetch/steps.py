@@ -30,14 +30,18 @@ class Position(NamedTuple):
     versions: Versions = UNVERSIONED
     claims: frozenset[int] = frozenset()
     saved: wire.Runs | None = None
+    lacking_runs: wire.Runs | None = None
 
     @classmethod
     def of(cls, reached: wire.Reached, now: float, rtt_s: float, last: Position | None) -> Position:
-        lacking = None if reached.lacking is None else shards_of(reached.lacking)
+        if last and last.lacking_runs == reached.lacking:
+            lacking = last.lacking
+        else:
+            lacking = None if reached.lacking is None else shards_of(reached.lacking)
         began_at = now - rtt_s - reached.age_s
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
         versions = reached.versions or (last.versions if last else UNVERSIONED)
-        more = reached.stride, versions, frozenset(reached.claims), reached.saved
+        more = reached.stride, versions, frozenset(reached.claims), reached.saved, reached.lacking
         return cls(reached.step, began_at, reached.period_s, *rest, *more)
 
     def version(self, layout: bytes, part_group: int) -> int:

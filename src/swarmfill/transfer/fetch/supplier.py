@@ -55,6 +55,7 @@ class Supplier:
         self.claims: frozenset[int] = frozenset()
         """The part groups that it is importing. Both sets omit any too large for its pool."""
         self._noted: Position | None = None
+        self._fitting: frozenset[int] = frozenset()
         self.asked: dict[int, tuple[Draft, Sequence[int]]] = {}
         """By ticket: the takes that it has yet to answer."""
         self.awaited, self.wait_s = dict[Draft, None](), 0.0
@@ -250,10 +251,12 @@ class Supplier:
             self._rescue(now)
 
     def _note_holdings(self, position: Position) -> None:
-        self._noted, shards, lacking = position, self._ledger.shape.shards, position.lacking or ()
-        fitting = [n for n, own in enumerate(shards) if 0 < len(own) <= self.offer.most_shards]
-        self.held = frozenset(n for n in fitting if shards[n][0] not in lacking)
-        self.claims = position.claims.intersection(fitting)
+        before, self._noted, shape = self._noted, position, self._ledger.shape
+        fitting = shape.fitting(self.offer.most_shards)
+        if not (before and before.lacking is position.lacking and fitting is self._fitting):
+            lacking, self._fitting = position.lacking or (), fitting
+            self.held = frozenset([n for n in fitting if shape.shards[n].start not in lacking])
+        self.claims = position.claims & fitting
 
     def _rescue(self, now: float) -> None:
         """Orders stuck shards again. A stream that lost packets may sit on a few blocks."""
@@ -320,6 +323,8 @@ class Supplier:
         `theirs` has the hashes of the joiner's own blocks. While it is None, the donor is asked to
         copy shards but not to send them.
         """
+        if not (self.queue or self._takes or self._sends or self._recalls or self._drops):
+            return None
         turns = {n: at for at, n in enumerate(self.queue | self.planned)} if self._takes else {}
         takes = tuple(filter(None, (self._take(*t, kept, turns) for t in self._takes.items())))
         sends: tuple[tuple[int, int, bytes], ...] = ()

@@ -15,9 +15,9 @@ from dataclasses import dataclass
 import msgspec
 
 from swarmfill import _native, shortage
-from swarmfill.bulk.flow import FEW_STREAMS
 from swarmfill.bulk.pacer import Pacer, Path
 from swarmfill.bulk.precedence import Precedence
+from swarmfill.bulk.streams import granted_streams
 from swarmfill.errors import ProtocolError
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
@@ -31,8 +31,6 @@ from swarmfill.transfer.serve.warmup import Warmup
 from swarmfill.transfer.ticks import Coalesced
 
 MAX_CONNECTIONS = 256
-MAX_STREAMS = 256
-"""The streams that all joiners share. Each still gets a few if these are used up."""
 MAX_UNSENT_BYTES = 1 << 20
 """A joiner that asks for more while this much is still queued for it is not reading."""
 _OVERTAXED_RATE = 400e6
@@ -54,6 +52,8 @@ class DonorStatistics(msgspec.Struct, frozen=True):
     """The size of the largest part group. 0 if the state is pulled whole."""
     holds_state: bool = False
     """It has a whole and verified state, and is not in the middle of a pull or a repair."""
+    stocked_bytes: int = 0
+    """Roughly how much of the state it keeps packed."""
 
 
 @dataclass(eq=False)
@@ -86,6 +86,7 @@ class Donor:
         self._connections: set[_Connection] = set()
         self._closing: list[_native.Outlet] = []
         self._pages: shared.Pages | None = None
+        self._unmapped: ipc.PoolMade | None = None
         self._closed_bytes = self._sent_by_tick = 0
         self._rates: deque[float] = deque(maxlen=_RATE_TICKS)
         self._pacer, self._precedence = Pacer(), Precedence()
@@ -116,11 +117,12 @@ class Donor:
             joins=tuple(
                 sorted(session.name for session in self._server.sessions if session.outlet)
             ),
-            sent_bytes=self._closed_bytes + sum(sent_bytes for _, sent_bytes in counters),
+            sent_bytes=self._sent_bytes(),
             snapshots=self._server.snapshots,
             streams=sum(streams for streams, _ in counters),
             part_bytes=pool.made.part_bytes if (pool := self._server.orders.pool) else 0,
             holds_state=self._membership.verified,
+            stocked_bytes=self._server.stocked_bytes,
         )
 
     async def examine(self) -> tuple[int, bytes] | None:
@@ -139,7 +141,9 @@ class Donor:
             for _ in range(_READER_BATCH):
                 message, memory = shared.receive(self._channel)
                 if isinstance(message, ipc.PoolMade) and memory:
-                    self._map(shared.Pages(memory), message.usual * message.slot_bytes)
+                    self._map(shared.Pages(memory), message)
+                elif isinstance(message, ipc.Resized) and self._unmapped:
+                    self._map_usual(message)
                 self._server.hear(message, memoryview(memory) if memory else None, time.monotonic())
         except BlockingIOError:
             pass
@@ -157,11 +161,17 @@ class Donor:
         if not self._closed.is_set():
             asyncio.get_running_loop().add_reader(self._channel, self._hear_reader)
 
-    def _map(self, pages: shared.Pages, size_bytes: int) -> None:
+    def _map(self, pages: shared.Pages, made: ipc.PoolMade) -> None:
         if self._pages:
             self._pages.close()
-        self._pages = pages
-        pages.resize(size_bytes)
+        self._pages, self._unmapped = pages, made
+
+    def _map_usual(self, resized: ipc.Resized) -> None:
+        """Pages that the state reader has mapped cost this process far less than new ones."""
+        made = self._unmapped
+        if self._pages and made and resized.pool == made.pool and resized.slots >= made.usual:
+            self._unmapped = None
+            self._pages.resize(made.usual * made.slot_bytes)
 
     # The joiners.
 
@@ -226,6 +236,9 @@ class Donor:
             self._server.close(connection.session)
         connection.session = None
 
+    def _sent_bytes(self) -> int:
+        return self._closed_bytes + sum(each.counters()[1] for each in self._outlets())
+
     def _outlets(self) -> list[_native.Outlet]:
         return [*(each.outlet for each in self._connections if each.outlet), *self._closing]
 
@@ -239,9 +252,8 @@ class Donor:
         )
         others = [each.outlet.counters()[0] for each in rivals if each.outlet]
         outlet = connection.outlet = connection.outlet or _native.Outlet(key)
-        outlet.accept(
-            max(min(MAX_STREAMS // (len(others) + 1), MAX_STREAMS - sum(others)), FEW_STREAMS)
-        )
+        arriving, pool = self._listener.handshakes(Service.TRANSFER), self._server.orders.pool
+        outlet.accept(granted_streams(others, arriving, pool.made.state_bytes if pool else 0))
         return outlet
 
     # The loop.
@@ -250,26 +262,31 @@ class Donor:
         now = time.monotonic()
         if now - self._ticked_at >= _TICK_S:
             self._tick(now)
-        self._throttle(now)
-        busy = self._server.settle(now) | self._warm(now)
+        throttles = self._throttle(now)
+        busy, warms = self._server.settle(now), self._warm(now)
         # The channel never blocks, and would lose what it had no room for.
         while self._outbox and self._writable.poll(0):
             shared.send(self._channel, self._outbox.popleft())
-        if self._outbox or self._server.orders.busy:
+        if self._outbox or throttles or warms or self._server.orders.awaits_room:
             return _SETTLE_S
-        if busy or self._closing:  # Most of a swarm's sessions are idle at any time.
-            only_peers = all(s.session and s.session.request.waits for s in self._connections)
-            return _TICK_S if only_peers else _SETTLE_S
+        if self._server.has_news:
+            return self._server.news_at - now
+        if busy or self._closing:  # An order brings a turn, and with it frees the slots.
+            return _TICK_S
         return wire.PING_S if self._connections else None
 
-    def _throttle(self, now: float) -> None:
-        """Throttles a lone joiner. Several share the NIC's queue, which the pacer looks after."""
+    def _throttle(self, now: float) -> bool:
+        """Throttles a lone joiner, and says whether that needs frequent looks.
+
+        Several share the NIC's queue, which the pacer looks after.
+        """
         served = [(s.session, s.outlet) for s in self._connections if s.session and s.outlet]
         for session, outlet in served:
             if len(served) > 1:
                 session.observe(now, None)
             elif session.throttle.is_due(now):
                 session.observe(now, Path(*outlet.path()))
+        return len(served) == 1 and self._server.orders.busy and served[0][0].throttle.is_near
 
     def _warm(self, now: float) -> bool:
         """Whether a warm-up is under way. None goes on while a joiner is being served."""
@@ -292,7 +309,7 @@ class Donor:
         for connection in self._connections:
             if now - connection.link.last_heard > 2 * wire.SILENCE_S:
                 connection.link.abort()
-        sent_bytes, server = self.statistics().sent_bytes, self._server
+        sent_bytes, server = self._sent_bytes(), self._server
         rate = (sent_bytes - self._sent_by_tick) / (now - self._ticked_at)
         self._sent_by_tick, self._ticked_at = sent_bytes, now
         served = [

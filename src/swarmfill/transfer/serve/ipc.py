@@ -108,6 +108,10 @@ class Withdrawn(Message, frozen=True):
     pass
 
 
+class Rewritten(Message, frozen=True):
+    """A part is being replaced under its old version, so no copy may be used again."""
+
+
 class PoolMade(Message, frozen=True):
     """Comes with the pool's memory, for each new layout."""
 
@@ -124,6 +128,13 @@ class PoolMade(Message, frozen=True):
     """The size of the largest part group. 0 if the state is pulled whole."""
     own_bytes: int = 0
     """The size of the parts that the library allocates. 0 if any of the state is on a device."""
+    is_lazy: bool = False
+    """Its usual slots can be used at once, and get their pages as they are written."""
+    stocked: int = 0
+    """How many slots follow the `most`, for parts that are kept packed."""
+    parted_layout: bytes = b""
+    part_shards: tuple[int, ...] = ()
+    """If there are such slots: the layout in parts, and how many shards each part group has."""
 
 
 class Resized(Message, frozen=True):
@@ -182,6 +193,7 @@ ToDonor = (
     Published
     | Claimed
     | Withdrawn
+    | Rewritten
     | PoolMade
     | Resized
     | Copied

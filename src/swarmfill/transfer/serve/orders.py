@@ -6,14 +6,18 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.errors import ProtocolError
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.pool import ShardCopy, ShardPool
+from swarmfill.transfer.serve.stock import Stock
 from swarmfill.transfer.versions import UNVERSIONED
 
 _STARVED_S = 1.0
 """After waiting for so long, a take that needs much room lets no smaller one pass."""
+_MOST_SENDS = 2
+"""A joiner shuns a donor after four bad blocks, so a stocked shard is sent only so often."""
 _BRIEF_BYTES = 32 << 20
 """A trainer may as well wait for so small a copy, which takes about a millisecond."""
 
@@ -47,6 +51,8 @@ class SinkOrders:
     answers: dict[int, int | None] = field(default_factory=dict)
     """The answers that the joiner has yet to be sent, by ticket."""
     other_layout: bool = False
+    doubts_stock: bool = False
+    """It keeps asking for a stocked shard, which may have been damaged since it was packed."""
 
 
 @dataclass(eq=False)
@@ -57,6 +63,7 @@ class HeldShard:
     wanted: tuple[int, bytes] | None = None
     """A version and the joiner's own hashes, until it can be shipped."""
     shipment: int | None = None
+    sends: int = 0
 
 
 @dataclass(eq=False)
@@ -98,6 +105,7 @@ class Orders:
     def __init__(self, serials: Iterator[int], tell: Callable[[ipc.ToReader], None]) -> None:
         self._serials, self._tell = serials, tell
         self.pool: ShardPool | None = None
+        self.stock: Stock | None = None
         self.step: int | None = None
         """The last step that was published."""
         self.versions = UNVERSIONED
@@ -110,6 +118,10 @@ class Orders:
     @property
     def busy(self) -> bool:
         return bool(self._waiting or self._shipments)
+
+    @property
+    def awaits_room(self) -> bool:
+        return bool(self._waiting)
 
     def order(self, account: SinkOrders, order: wire.Order, now: float) -> None:
         replaced: list[HeldShard] = []
@@ -126,7 +138,9 @@ class Orders:
         for shard, version, theirs in order.sends:
             if found := account.holds.get(shard):
                 self._recall(found)
-                found.wanted = version, theirs
+                found.wanted, found.sends = (version, theirs), found.sends + 1
+                if found.sends > _MOST_SENDS and self._is_stocked(found.copy):
+                    account.doubts_stock = True
                 self._ship(found)
 
     def close(self, account: SinkOrders) -> None:
@@ -139,6 +153,8 @@ class Orders:
             copy = read.copies.pop(shard)
             copy.size, copy.hashes = size, hashes
             copy.pool.date(copy, copied.step)
+            if self._is_stocked(copy):  # Maps its pages in this process, but none of its holes.
+                bytes(copy.data[::BLOCK_BYTES])
             for take in read.takes:
                 take.settle(serial)
                 if (hold := take.account.holds.get(shard)) and hold.copy is copy:
@@ -155,6 +171,8 @@ class Orders:
             if any(hold.copy is read.copies.get(hold.shard) for hold in take.holds):
                 self._refuse(take)
             take.settle(missed.serial)
+        if self.stock and self._is_stocked(first := next(iter(read.copies.values()))):
+            self.stock.missed(first)
         for copy in read.copies.values():
             copy.pool.forget(copy)
             copy.pool.release(copy)
@@ -186,6 +204,22 @@ class Orders:
         for batch in ipc.batches(reads, (8 * len(each.shards) + 128 for each in reads)):
             self._tell(ipc.Reads(batch))
 
+    def restock(self) -> None:
+        """Has the next part packed that the stock lacks."""
+        if not (self.stock and self.step is not None):
+            return
+        if found := self.stock.next_part(self.step, self.versions):
+            (part_group, version, copies), serial = found, next(self._serials)
+            read = self._reads[serial] = _Read({each.shard: each for each in copies})
+            for copy in copies:
+                copy.read, copy.users = serial, copy.users + 1
+            slots = tuple(each.slot for each in copies)
+            where = self.stock.pool.made.pool, copies[0].layout, tuple(read.copies), slots
+            self._tell(ipc.Reads((ipc.Copy(serial, b"", version, True, *where, True, part_group),)))
+
+    def _is_stocked(self, copy: ShardCopy | None) -> bool:
+        return bool(copy and self.stock and copy.pool is self.stock.pool)
+
     def _version(self, take: _Take) -> int:
         return self.versions.of(take.account.layout, take.terms.part_group, self.step or 0)
 
@@ -196,6 +230,8 @@ class Orders:
         shards, step = [hold.shard for hold in holds], terms.step
         if step <= (self.step or 0):  # Copies of one version are shared, whatever their steps.
             step = min(step, self._version(take)) if terms.exact else self._version(take)
+        if self.stock and terms.step <= (self.step or 0) and self.stock.has(layout, shards, step):
+            pool = self.stock.pool
         shared = pool.copies.get((layout, step), {}).keys() >= set(shards)
         copies = pool.take(layout, shards, step if terms.exact or shared else None)
         if copies is None:

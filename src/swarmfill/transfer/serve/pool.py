@@ -17,6 +17,8 @@ That holds what the links carry during an `apply`, and a large part.
 """
 _GRANTED_SHARE = 8
 """The same divisor where a budget allows more. Room is what limits a crowd of joiners."""
+STOCKING_BUDGET = 2.2
+"""A budget of so many times the state's size keeps all of its parts packed."""
 _LEAST_BYTES = 128 << 20
 """What a far link of 10 Gbps has in flight."""
 
@@ -55,6 +57,12 @@ def sizes(
     return Sizes(slot_bytes, usual, spare, most)
 
 
+def stocked_slots(state_bytes: int, shards: int, budget_bytes: int | None) -> int:
+    """What a budget has beyond room for a checkpoint and the usual pool keeps parts packed."""
+    spare_bytes = (budget_bytes or 0) - state_bytes - state_bytes // _USUAL_SHARE
+    return min(shards, max(0, spare_bytes // shard_bytes(state_bytes) - 1))
+
+
 @dataclass(eq=False)
 class ShardCopy:
     """One shard in one slot."""
@@ -82,14 +90,16 @@ class ShardCopy:
 class ShardPool:
     """It gives out the lowest free slots, so that the same few pages serve again and again."""
 
-    def __init__(self, made: PoolMade, memory: memoryview) -> None:
+    def __init__(self, made: PoolMade, memory: memoryview, slots: range | None = None) -> None:
+        """With `slots` it has just those, and keeps its size."""
         self.made, self.memory = made, memory
         self.ready = 0
-        """How many slots have their pages."""
+        """How many slots can be used."""
         self.wanted = made.usual
-        self._free: list[int] = []
+        self._free: list[int] = list(slots or ())
         self.copies: dict[tuple[bytes, int], dict[int, ShardCopy]] = {}
         """By layout and step, and then by shard."""
+        self.resized(made.usual * (made.is_lazy and not slots))
 
     @property
     def free(self) -> int:

@@ -22,6 +22,7 @@ from swarmfill.transfer.serve.membership import Membership
 from swarmfill.transfer.serve.orders import Orders, Outlet, SinkOrders
 from swarmfill.transfer.serve.pool import ShardPool
 from swarmfill.transfer.serve.session import Session
+from swarmfill.transfer.serve.stock import Stock
 from swarmfill.transfer.versions import UNVERSIONED
 
 SHARED_S = 20.0
@@ -29,8 +30,10 @@ SHARED_S = 20.0
 SEATS = 64
 """The newcomers that it serves at once, which is as many as one swarm holds."""
 _SHRINK_S = 0.5
-_NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.005, 0.5
-"""How often it looks for news, such as of its pool's room. A step or a claim is told at once."""
+_NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.01, 0.5
+"""How often it looks for news, such as of its pool's room. A step is told at once."""
+_PARTS_S_PER_SESSION, _PARTS_S = 0.002, 0.05
+"""A joiner's parts and claims change many times a second, and each change is news to every peer."""
 _PEERS, _BESIDE = 64, 2
 _FEW_JOINERS = 2
 _SHARERS = 8
@@ -83,16 +86,34 @@ class ShardServer:
         """The latest joiners' addresses. Those that are done have the state and an idle link."""
         self._claims: tuple[int, ...] = ()
         self._cadence = _Cadence()
-        self._trouble = ""
+        self._trouble, self._may_stock = "", False
         self._kept_since: dict[int, float] = {}
         self._stay = ipc.Stay(())
         self._needed_at = self._told_at = 0.0
+        self._has_parts_news = False
 
     @property
     def snapshots(self) -> tuple[int, ...]:
         """The steps of which some shards are held."""
         pool = self.orders.pool
         return tuple(sorted({step for _, step in pool.copies})) if pool else ()
+
+    @property
+    def stocked_bytes(self) -> int:
+        stock = self.orders.stock
+        return stock.shard_count * stock.pool.made.slot_bytes if stock else 0
+
+    @property
+    def news_at(self) -> float:
+        """When it next tells the joiners what has changed."""
+        count = len(self.sessions)
+        if self._has_parts_news:
+            return self._told_at + min(_PARTS_S_PER_SESSION * (count - 1), _PARTS_S)
+        return self._told_at + max(_NEWS_S, _NEWS_S_PER_SESSION * count)
+
+    @property
+    def has_news(self) -> bool:
+        return self._has_parts_news
 
     # The joiners.
 
@@ -105,7 +126,8 @@ class ShardServer:
             session.beside = tuple(self._membership.beside(session.request.address)[:_BESIDE])
         if session.outlet and (address := session.request.address) and address not in self._joiners:
             self._joiners.append(address)
-        self._told_at = 0.0  # The others must hear of a crowd before they open their far streams.
+        if not session.request.waits and self._crowd() <= 2 * _FEW_JOINERS:
+            self._told_at = 0.0  # The others must hear of a crowd before they open far streams.
         self._introduce([session], now)
 
     def _must_wait(self, session: Session) -> bool:
@@ -181,22 +203,35 @@ class ShardServer:
         for take in order.takes:
             if take.kept:
                 self._kept_since.setdefault(take.step, now)
+        if account.doubts_stock:  # It dials again, and then gets fresh copies.
+            self._clear_stock()
+            self.refuse(session, "its packed copy may be damaged")
 
     # The state reader.
 
     def hear(self, message: ipc.Message, memory: memoryview | None, now: float) -> None:
         match message:
             case ipc.Published(step=step, lacking=lacking):
-                self._published, self.orders.step = message, step
+                is_joining = bool(self._published and self._published.lacking is not None)
+                self._published, self.orders.step, self._may_stock = message, step, True
                 self.orders.versions = message.versions
                 self.orders.past_steps = message.snapshots or ()
                 self._membership.verified, self._membership.step = lacking is None, step
                 self._cadence.observe(step, message.at or now)
-                self._trouble, self._told_at = "", 0.0
+                self._trouble = ""
+                self._has_parts_news = is_joining and lacking is not None
+                self._told_at *= self._has_parts_news
+                if lacking is not None:
+                    self._clear_stock()
+                elif self.orders.stock:
+                    self.orders.stock.follow(step, message.versions)
             case ipc.Claimed(part_groups=claims):
-                self._claims, self._told_at = claims, 0.0
+                self._claims, self._has_parts_news = claims, True
             case ipc.Withdrawn():
                 self.withdraw("it has withdrawn its state")
+            case ipc.Rewritten():
+                self._clear_stock()
+                self._may_stock = False
             case ipc.PoolMade():
                 self._take_pool(message, memory)
             case ipc.Resized() if (pool := self.orders.pool) and pool.made.pool == message.pool:
@@ -216,11 +251,17 @@ class ShardServer:
         """With no memory, the last layout's pool goes on."""
         for session in self.sessions:
             session.drifted = bool(session.opened)
+        self._clear_stock()
+        self.orders.stock = Stock(made, memory) if memory is not None and made.stocked else None
         if memory is not None:
             self.orders.pool = ShardPool(made, memory)
         elif self.orders.pool:
             self.orders.pool.made = made
         self._told_at = 0.0
+
+    def _clear_stock(self) -> None:
+        if self.orders.stock:
+            self.orders.stock.clear()
 
     def _unreadable(self, message: ipc.Unreadable) -> None:
         """Damage ends only the sessions that need a whole state."""
@@ -229,6 +270,7 @@ class ShardServer:
         if message.damaged is not None and self._published:
             self._published = msgspec.structs.replace(self._published, lacking=message.damaged)
             self._membership.verified, self._told_at = False, 0.0
+            self._clear_stock()
         for session in list(self.sessions):
             if message.damaged is None or not session.request.any_holder:
                 self.refuse(session, trouble)
@@ -237,6 +279,7 @@ class ShardServer:
         self._membership.verified, self._published, self.orders.step = False, None, None
         self._cadence, self._kept_since = _Cadence(), {}
         self._inquiries.withdraw()
+        self._clear_stock()
         for session in list(self.sessions):
             if session.opened or not session.request.waits:
                 self.refuse(session, reason)
@@ -255,10 +298,13 @@ class ShardServer:
                     session.send(wire.OtherLayout(session.number, account.layout))
                 session.send(wire.Taken(session.number, answers))
         self._tell_stay(now)
+        is_serving = any(each.outlet for each in self.sessions)
+        if self._may_stock and self._membership.verified and not is_serving:
+            self.orders.restock()
         if pool := self.orders.pool:
             self._resize(pool, now)
-        if now - self._told_at > max(_NEWS_S, _NEWS_S_PER_SESSION * len(self.sessions)):
-            self._told_at = now
+        if now >= self.news_at:
+            self._told_at, self._has_parts_news = now, False
             for step in self._kept_since.keys() - {*self.snapshots}:
                 del self._kept_since[step]
             self._introduce(list(self.sessions), now)

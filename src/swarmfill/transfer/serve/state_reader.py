@@ -66,7 +66,7 @@ class StateReader:
         self.max_pause_s = 0.0
         """The longest total time for which serving one join blocked `changing`."""
         self._channel, self._on_freezing = channel, on_freezing
-        self._layouts = Layouts(channel, parts, budget_bytes)
+        self._layouts = Layouts(channel, parts, budget_bytes, guard is not None)
         self._guard, self._budget_bytes = guard, budget_bytes
         self._snapshot_room_bytes = 0
         self._warned_of: tuple[int, ...] = ()
@@ -116,6 +116,7 @@ class StateReader:
         sealed = capture, seal, self._may_be_altered, tensors
         alterations = Alterations(*sealed) if lacking is None else None
         shared.send(self._channel, published)
+        self._layouts.note_published(lacking is None)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
             self._publications += 1
@@ -157,6 +158,11 @@ class StateReader:
         """Like `changing`, for a state that will be published again unchanged, at the same step."""
         if window := self._queue.window:
             self._end_window(window.reader.step)
+
+    def rewrite(self) -> None:
+        """Like `pause`, for a part that is about to be replaced under its old version."""
+        self.pause()
+        shared.send(self._channel, ipc.Rewritten())
 
     def withdraw(self) -> None:
         """The state is suspect: gives up every copy, and serves nothing until `publish`."""
@@ -234,9 +240,9 @@ class StateReader:
         if not window.reader.begin_snapshot():
             return
         if self._budget_bytes is not None:
-            self._snapshot_room_bytes = max(
-                self._budget_bytes - window.reader.layout.pool.size_bytes, 0
-            )
+            pool = window.reader.layout.pool
+            taken_bytes = pool.size_bytes + pool.stock_bytes
+            self._snapshot_room_bytes = max(self._budget_bytes - taken_bytes, 0)
         elif not self._queue.snapshots:
             self._snapshot_room_bytes = headroom.free_memory_bytes() // 2
         self._queue.snapshots[window.reader.step] = window

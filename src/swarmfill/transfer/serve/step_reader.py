@@ -29,6 +29,7 @@ from swarmfill.transfer.versions import UNVERSIONED, Versions
 _COPY_THREADS = max(4, blocks.cores() // 4)
 """A copy takes cores and bandwidth from training, so it gets more only while training waits."""
 _ROOT_BYTES = 24
+_LAZY_STEPS = 8
 _LOOK_AGAIN_S = 0.01
 
 T = TypeVar("T")
@@ -71,6 +72,8 @@ class Layout:
         parts: Parts | None,
         budget_bytes: int | None,
         earlier: Layout | None = None,
+        is_lazy: bool = False,
+        is_sealed: bool = False,
     ) -> None:
         self.tensors = tensors
         self.whole = divided(tensors, None)
@@ -80,17 +83,26 @@ class Layout:
         self.divisions = {each.shape.layout: each for each in (self.whole, self.parted) if each}
         shape = self.whole.shape  # The common state fills none of the parts' shards.
         shards = max(len(each.shape.sizes) for each in self.divisions.values())
+        stocked, spare_bytes = 0, shared.spare_addresses()
+        # Without seals, an undeclared write would leave a stocked part stale.
+        may_stock = self.parted and is_sealed and not on_device
+        if may_stock and budget_bytes and spare_bytes > budget_bytes:
+            stocked = pool.stocked_slots(shape.nbytes, shards, budget_bytes)
+            budget_bytes -= stocked * shape.shard_bytes
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
-        sizes = sizes.within(shared.spare_addresses())
+        sizes = sizes.within(spare_bytes)
         part_bytes = max(self.parted.shape.part_group_bytes[1:], default=0) if self.parted else 0
         groups = parted.part_groups if parted and not on_device else ()
         own_bytes = sum(each.nbytes for each in groups if parts and parts.apart & {*each.parts})
         # Joiners keep an old pool alive, so a new one for every layout would multiply the budget.
         kept = earlier.pool if earlier and earlier.pool.sizes.serve_for(sizes) else None
         serial, sizes = (kept.serial, kept.sizes) if kept else (next(self._serials), sizes)
-        made = ipc.PoolMade(
-            serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes, own_bytes
-        )
+        more = obstacle, part_bytes, own_bytes, is_lazy
+        made = ipc.PoolMade(serial, shape.layout, shape.nbytes, *sizes, *more)
+        if self.parted and stocked and not kept:
+            part_shards = tuple(map(len, self.parted.shape.shards))
+            stock = {"parted_layout": self.parted.shape.layout, "part_shards": part_shards}
+            made = msgspec.structs.replace(made, stocked=stocked, **stock)
         if kept:
             shared.send(channel, made)
         self.pool: _Pool = kept or _Pool(channel, made, sizes)
@@ -99,15 +111,17 @@ class Layout:
 class _Pool:
     def __init__(self, channel: socket.socket, made: ipc.PoolMade, sizes: pool.Sizes) -> None:
         self.serial, self.sizes, each = made.pool, sizes, sizes.slot_bytes
-        memory = shared.share(channel, made, sizes.most * each)
-        self._memory = memoryview(memory)
+        memory = shared.share(channel, made, (sizes.most + made.stocked) * each)
+        self._memory, self.stock_bytes = memoryview(memory), made.stocked * each
         self.pages = shared.Pages(
             memory, lambda size: shared.send(channel, ipc.Resized(made.pool, size // each))
         )
-        self.resize(sizes.usual)
+        self.size_bytes, self.is_lazy = sizes.usual * each, made.is_lazy
+        if not made.is_lazy:
+            self.resize(sizes.usual)
 
     def resize(self, slots: int) -> None:
-        self.size_bytes = slots * self.sizes.slot_bytes
+        self.size_bytes, self.is_lazy = slots * self.sizes.slot_bytes, False
         self.pages.resize(self.size_bytes)
 
     def slot(self, number: int) -> memoryview:
@@ -119,23 +133,36 @@ class Layouts:
     """Makes a new `Layout` whenever the state's tensors have changed."""
 
     def __init__(
-        self, channel: socket.socket, parts: Parts | None, budget_bytes: int | None
+        self, channel: socket.socket, parts: Parts | None, budget_bytes: int | None, is_sealed: bool
     ) -> None:
         self.channel = channel
-        self._make = functools.partial(Layout, channel, parts=parts, budget_bytes=budget_bytes)
+        self._make = functools.partial(
+            Layout, channel, parts=parts, budget_bytes=budget_bytes, is_sealed=is_sealed
+        )
         self._lock = threading.Lock()
         self.latest: Layout | None = None
+        self._lazy_steps = 0
 
     def of(self, capture: Capture) -> Layout:
         tensors = capture.describe().tensors
         with self._lock:
             known = self.latest
             if not known or not (known.tensors is tensors or known.tensors == tensors):
-                self.latest = self._make(tensors, bool(own_store(capture)), earlier=known)
+                on_device, is_lazy = bool(own_store(capture)), self._lazy_steps > 0
+                self.latest = self._make(tensors, on_device, earlier=known, is_lazy=is_lazy)
                 if known and known.pool is not self.latest.pool:
                     known.pool.pages.close()
                 return self.latest
             return known
+
+    def note_published(self, is_whole: bool) -> None:
+        """A joiner's peers use few of its slots, and its crowd needs the cores. So it maps the rest
+        only once it has been whole for some steps."""
+        self._lazy_steps = max(self._lazy_steps - 1, 0) if is_whole else _LAZY_STEPS
+        if not self._lazy_steps and (latest := self.latest) and latest.pool.is_lazy:
+            with self._lock:
+                if latest.pool.is_lazy:
+                    latest.pool.resize(latest.pool.sizes.usual)
 
     def resize(self, request: ipc.Resize) -> None:
         with self._lock:

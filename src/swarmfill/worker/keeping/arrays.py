@@ -256,7 +256,7 @@ class Arrays:
                 hasher.drop()
                 return effects.Sealed(hasher.root(self.state))
             case effects.ReplacePart(part_group=part_group, root=root) if sealing:
-                self.reader.pause()
+                self.reader.rewrite()
                 self.pulls.replace_part(part_group)
                 return sealing.replaced(part_group, root, step)
             case effects.Compare(seal=seal, root=root):
