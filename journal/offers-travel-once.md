@@ -84,4 +84,5 @@ On simulated machines whose rates wander by two times, and that stall now and th
 - **Rates from whatever was sent.** A deposit that left beside a total showed twice the rate of one that left alone. Calm groups then dealt their shares anew, and each deal cost a second on cold edges. Every link that sends an offer within one sample now counts as alike.
 - **One far edge crawled for seconds, in a calm group.** `ss` showed a timeout, and then a pacing rate of 91 kbit/s on a stream that had carried 24 Mbit/s. BBR keeps its rate for ten round trips, and ignores samples while the sender is idle. So the lone packet after a timeout became the rate.
 - **Steps that were too long.** A step had at least three quarters of the last one's syncs, to spare fresh memory. After a fault it then waited with idle links for its last sync, and the lag stayed at 7 to 11 for 15 s. The floor has gone, and shared memory of other sizes is kept for a while instead.
+- **Holding an owner's later deposits back until its sum has ended,** so that they would fill the pause between two sums. On the wandering machines, with rarer remedies, training fell from 96 and 98% to 92 and 95%. A window of two offers was worse than one of ten, too.
 - **A thin uplink that went by its last offer.** One quick sample made every later offer too late, so that none gave another sample. An offer that is too late now lengthens the estimate.
