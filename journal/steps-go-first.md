@@ -26,4 +26,7 @@ So the streams now count the blocks that the steps have queued, and no other blo
 
 Each hop of a sum still waits once for the queue that the blocks have left. That is a delay and no loss of rate, and streaming's overlap hides it.
 
+On 40 machines, twelve members then trained 93 to 95% of the time through 28 joins, against 43% before. Other changes came between those two runs.
+The second also showed a mistake. Updates on their way to learners counted as backlog, so a founder with eleven joiners held its blocks back for a minute, and they took 113 s for 43. Only sums count now. That fix has not run on those machines.
+
 A rule on the group's lateness was considered and not built. A step is also late when a member dies, and pulls would then slow down just when a replacement is wanted.

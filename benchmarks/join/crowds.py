@@ -7,23 +7,28 @@
 The crowd is all of the scenario's joins, and the run ends soon after the last. *Imports* are the
 bytes of state that the joiners took from members, with all that was wasted, over the state's size.
 *On the wire* is all that crossed the uplink, over the size of the state and the run's updates.
+*Core-seconds* are all workers', from the first call to the last join, with the lab's own training
+and hashing. The lab's links are counted apart.
 """
 
 from __future__ import annotations
 
 import argparse
+import contextlib
 import itertools
 import json
 import math
 import statistics
 from pathlib import Path
 
+import psutil
+
 from swarmfill.lab import director, scenario
 from swarmfill.lab.cast import Options
 from swarmfill.lab.history import Called, Joined, Progressed
 from swarmfill.lab.report import report_of
 
-_MOMENTS = 10
+_MOMENTS, _LEAD_MS = 10, 250
 
 
 def with_joiners(story: dict, count: int) -> None:
@@ -64,6 +69,16 @@ def timeline(histories: list, size_bytes: int) -> str:
     return "imported/held: " + ", ".join(cells)
 
 
+def core_seconds() -> tuple[float, float]:
+    """What the workers have used, and what the lab's links have."""
+    workers = links = 0.0
+    for each in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            used, is_link = sum(each.cpu_times()[:2]), "shaper" in " ".join(each.cmdline())
+            workers, links = workers + used * (not is_link), links + used * is_link
+    return workers, links
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
@@ -90,8 +105,14 @@ def main() -> None:
     story["duration_ms"] *= max(1, slowdown)
     awaited = crowd - (fail_a_third(story, 1400 * slowdown) if options.fail else set())
 
+    readings, first_ms = [], min(each["at_ms"] for each in story["events"] if "at_ms" in each)
+
     def is_over(run) -> bool:
         joined = [h.time_of(Joined) for h in run.histories if h.host in awaited and h.first(Joined)]
+        if len(readings) < (run.ms(run.end_s) > first_ms - _LEAD_MS) + (
+            len(joined) == len(awaited)
+        ):
+            readings.append(core_seconds())
         return len(joined) == len(awaited) and run.end_s > max(joined) + 1
 
     settings = Options(
@@ -119,6 +140,13 @@ def main() -> None:
         steps = sum(each.at_ms > story["events"][0]["at_ms"] for each in report.steps)
         line += f"; on the wire {crossed / (size_bytes + steps * story['update_bytes']):.2f}"
     print(line)
+    if len(readings) == 2:
+        workers, links = (after - before for before, after in zip(*readings, strict=True))
+        longest_ms = max(b.at_ms - a.at_ms for a, b in itertools.pairwise(report.steps))
+        print(
+            f"core-seconds for a join: {workers / len(joins):.2f}, and {links / len(joins):.2f} "
+            f"in the links; longest step {longest_ms:.0f} ms"
+        )
 
 
 if __name__ == "__main__":

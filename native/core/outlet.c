@@ -83,6 +83,12 @@ static PyObject *outlet_recall(Outlet *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *outlet_precede(Outlet *self, PyObject *unused) {
+    if (self->shipments) return PyErr_Format(PyExc_ValueError, "it has shipments already");
+    self->precedes = true;
+    Py_RETURN_NONE;
+}
+
 static PyObject *outlet_pad(Outlet *self, PyObject *args) {
     double for_s;
     if (!PyArg_ParseTuple(args, "d", &for_s)) return NULL;
@@ -167,6 +173,6 @@ static void outlet_dealloc(Outlet *self) {
 static PyMethodDef methods[] = {END_METHODS, METHOD(outlet, ship, METH_VARARGS), METHOD(outlet, steer, METH_VARARGS),
                                 METHOD(outlet, recall, METH_VARARGS), METHOD(outlet, shipped, METH_NOARGS),
                                 METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, revive, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
-                                METHOD(outlet, unacknowledged, METH_NOARGS),
+                                METHOD(outlet, unacknowledged, METH_NOARGS), METHOD(outlet, precede, METH_NOARGS),
                                 METHOD(outlet, pad, METH_VARARGS), {NULL}};
 TYPE(Outlet, outlet, .tp_methods = methods);

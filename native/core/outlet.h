@@ -46,6 +46,7 @@ typedef struct Outlet {
     uint64_t allowed_bytes, taken_bytes; /* In all. The first follows from the window. */
     _Atomic uint64_t flushed_bytes;      /* Of those taken: the sockets have them. */
     double renewed_at;                   /* When it last looked at what has been acknowledged. */
+    bool precedes;                       /* It carries sums, which other blocks may have to wait for. */
     bool watched;                        /* A stream will look again. */
 } Outlet;
 

@@ -12,7 +12,7 @@ static _Atomic double ceded_s;
 static double ceded_until; /* Under the GIL, as is the count. */
 static unsigned long long ceded_bytes;
 
-/* The blocks that the steps' streams have yet to take, and how many of them hold up all others. */
+/* The blocks that the sums' streams have yet to take, and how many of them hold up all others. */
 static atomic_llong backlog, most_backlog = LLONG_MAX;
 static const double SIGN_OF_LIFE_S = 0.2; /* So often an outlet sends all the same, or it would seem to hang. */
 
@@ -62,7 +62,7 @@ void pace_reset(void) {
 
 void count_queued(Outlet *outlet, long long blocks) {
     outlet->queued += blocks;
-    if (outlet->end.urgent) backlog += blocks;
+    if (outlet->precedes) backlog += blocks;
 }
 
 PyObject *steps_backlog(PyObject *module, PyObject *unused) { return PyLong_FromLongLong(GREATER(backlog, 0)); }

@@ -98,7 +98,7 @@ def cede_pace(size_bytes: int, link_rate: float = 0.0, /) -> float:
     which is far faster than the limit. Returns how long what was ceded before still needs."""
 
 def steps_backlog() -> int:
-    """The blocks that are queued in all outlets that were hastened."""
+    """The blocks that are queued in all outlets that `precede`."""
 
 def give_way(most_backlog: int | None, /) -> None:
     """Other outlets send only a sign of life while that backlog is larger. None ends this."""
@@ -293,6 +293,9 @@ class Outlet(_End):
 
     def steer(self, window_bytes: int, width: int, rate: float, /) -> None:
         """The fields of `bulk.flow.Steering`. Nothing is sent before the first call."""
+
+    def precede(self) -> None:
+        """Its blocks count in `steps_backlog`. Call it before the first shipment."""
 
     def pad(self, for_s: float, /) -> None:
         """For so long, idle streams send a few bytes now and then, unless they have BBR."""

@@ -1,6 +1,8 @@
 import pytest
 
+from swarmfill import _native
 from swarmfill.bulk.precedence import MOST_SHARE, Precedence
+from swarmfill.group.io.step_streams import Outbound
 
 TICK_S = 0.05
 
@@ -38,3 +40,10 @@ def test_sums_that_never_pause_leave_the_blocks_their_share():
 def test_one_slow_receiver_does_not_hold_the_blocks_up():
     found = waits(lambda now: syncs(now) + 10, lambda now: 0.1)
     assert sum(found) / len(found) == pytest.approx(3 / 8, abs=0.01)
+
+
+@pytest.mark.parametrize("is_for_sums", [False, True])
+def test_only_sums_count_as_a_backlog(is_for_sums):
+    outbound, before = Outbound("127.0.0.1:9", is_for_sums=is_for_sums), _native.steps_backlog()
+    outbound.ship(0, memoryview(bytes(10)), 1.0, 1)  # Nobody has dialled it.
+    assert _native.steps_backlog() == before + is_for_sums

@@ -212,7 +212,7 @@ def test_an_inlet_rings_once_at_its_mark_and_when_a_stream_breaks(ends):
 def test_blocks_give_way_to_a_backlog_of_the_steps_but_for_a_sign_of_life(ends):
     (outlet, inlet), steps = ends, _native.Outlet(bytes(_native.KEY_BYTES))
     target, before = expect(inlet, len(CONTENT), len(OTHER)), _native.steps_backlog()
-    steps.hasten()
+    steps.precede()
     ship(steps, CONTENT)  # It has no streams, so this stays queued.
     assert _native.steps_backlog() == before + 41
     try:

@@ -103,7 +103,7 @@ class Streams:
         self._theirs = token
 
     def widen(self, count: int) -> Widen:
-        self.outbound = self.outbound or Outbound(self._address)
+        self.outbound = self.outbound or Outbound(self._address, is_for_sums=False)
         self.count = max(self.count, count)
         self.outbound.expect(self.count)
         return Widen(self.outbound.key, self.count)
@@ -115,7 +115,7 @@ class Streams:
 
     def ship(self, payload: memoryview) -> bytes:
         """Returns the key of the streams that take it."""
-        outbound = self.outbound = self.outbound or Outbound(self._address)
+        outbound = self.outbound = self.outbound or Outbound(self._address, is_for_sums=False)
         outbound.sink = self.serial
         for shard, start in enumerate(range(0, len(payload), _SHARD_BYTES)):
             outbound.ship(shard, payload[start : start + _SHARD_BYTES], 1.0)

@@ -79,11 +79,13 @@ class Edge(NamedTuple):
 
 
 class Outbound:
-    def __init__(self, address: str, accepts: bool = True) -> None:
+    def __init__(self, address: str, accepts: bool = True, is_for_sums: bool = True) -> None:
         self._address, self._accepts = address, False
         self.key = os.urandom(_native.KEY_BYTES)
         self._outlet = _native.Outlet(self.key)
         self._outlet.hasten()
+        if is_for_sums:  # Learners' updates have a backlog for as long as their own pulls last.
+            self._outlet.precede()
         if accepts:
             self._accept()
         self.sink = 0
