@@ -466,3 +466,12 @@ def test_a_run_that_answers_during_the_pull_is_weighed_once_by_the_same_rule(
     answer(roster, "a", size=1, step=5)
     answer(roster, "c", size, step, run=b"late")
     assert roster.rival == ((b"late", "b") if wins else None)
+
+
+@pytest.mark.parametrize(("joiners", "waits"), [(1, False), (20, True)])
+def test_a_member_that_serves_a_crowd_may_be_late_without_its_joiners_being_refused(joiners, waits):
+    roster = start("a", address="me:1")
+    say(roster, "a", wire.Reached, 5, 0.0, 0.0, 1)
+    say(roster, "a", wire.Opened, b"run", wire.Credit(True, 1), (), b"layout", 100, 1, 1, joiners)
+    poll(roster)
+    assert roster.may_yet_be_served(60) == waits

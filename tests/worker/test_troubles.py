@@ -148,7 +148,7 @@ def test_streams_give_way_to_the_groups_link_under_a_limit(group, behind, monkey
 
 def test_a_starved_joiners_refusal_does_not_blame_the_mtu(group, behind, monkeypatch):  # noqa: F811
     def late(self, now, tick=join.Join.tick):
-        time.sleep(0.3)
+        time.sleep(join._LONGEST_TICK_S + 0.05)
         tick(self, now)
 
     monkeypatch.setattr(join, "PATIENCE_S", 2.0)

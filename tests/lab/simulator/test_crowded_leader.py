@@ -3,12 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from swarmfill.group.context import Context
 from swarmfill.group.node.machine import Node
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.network import Network
-from tests.lab.simulator.staging import group, listen, take_steps, view
+from tests.lab.simulator.staging import group, listen, run_briskly_until, take_steps, view
 
 CROWD = 60
 
@@ -74,3 +75,15 @@ def test_the_members_of_a_large_group_name_different_witnesses(world):
     take_steps(world, 4)
     named = Counter(each.sidecar.node.addresses(own=False)[0] for each in world.live())
     assert max(named.values()) < 5
+
+
+def test_a_standby_that_still_hears_the_last_member_after_its_leave_has_no_leader_to_wait_for():
+    world = group("a")
+    standby = world.join(Host("spare"), standby=True)
+    world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
+    node = standby.sidecar.node
+    world.leave("w0")
+    run_briskly_until(world, lambda: not node.view.members)
+    source = node.context.peers.table["w0"]
+    node._follower.source, source.state = "w0", replace(source.state, quorate=True)
+    assert not node.heartbeats._is_in_line(node.replica, node._follower)

@@ -256,10 +256,11 @@ class Heartbeats:
         source = peers.table.get(follower.source or "")
         if context.attached or not source or not (peers.hears(source) and source.state.quorate):
             return False
+        if source.name not in context.view.ranked or source.state.ballot[1] != replica.leader:
+            return False
         leader = context.peer(replica.leader)
         waited_s = context.clock.now - (leader.watched_since or context.clock.now)
-        is_ranked = source.name in context.view.ranked and source.state.ballot[1] == replica.leader
-        return is_ranked and not (leader.name or leader.refused) and waited_s < _IN_LINE_S
+        return not (leader.name or leader.refused) and waited_s < _IN_LINE_S
 
     def _ask_neighbors(self) -> list[str]:
         return self._in_turn(self._neighbors.addresses(), _ASKED_NEIGHBORS)

@@ -256,7 +256,7 @@ class Whole(Join):
         failed = bool(self._ledger.given or (vote and vote.split))
         self._failures, self._misses = self._failures + failed, self._misses + (not failed)
         if self._failures > MAX_RETRIES or self._misses > _MAX_MISSES:
-            raise self._refusal(str(restart))
+            raise self._refusal(str(restart), may_pass=self._failures <= MAX_RETRIES)
         self.roster.shunned |= restart.corrupt | (vote.dissenters if vote else set())
         self._thorough |= bool(vote and vote.split)
         cover.stalled |= {n for n, d in planner.donors.items() if d.stalled} if planner else set()
