@@ -45,6 +45,12 @@ def test_the_time_of_an_update_on_the_way_up(monkeypatch, spells, expected_s):
     assert metered(monkeypatch, spells).seconds_for(SIZE)[0] == pytest.approx(expected_s)
 
 
+def test_bursts_of_acknowledgements_do_not_hide_that_a_link_is_slow(monkeypatch):
+    meter = metered(monkeypatch, [(4, 400_000, 4), (1, 3_400_000, 4)] * 4)
+    assert meter.seconds_for(SIZE)[0] == pytest.approx(10)
+    assert meter.rate == pytest.approx(1_000_000, abs=1)
+
+
 @pytest.mark.parametrize(("waiting", "expected_s"), [(12, 10), (6, 0)])
 def test_an_owners_idle_edges_to_other_cells_do_not_hide_its_rate(monkeypatch, waiting, expected_s):
     meter = metered(monkeypatch, [(5, 1_000_000, waiting)], edges=25)

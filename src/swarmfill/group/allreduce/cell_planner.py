@@ -20,9 +20,9 @@ _PRESSING, _CLEAR_GAIN = 0.6, 0.25
 """Rates are measured roughly. They call for a new deal only if the updates would take the first
 share of that owner's link, or its time would fall to the second."""
 
-_MOST_USUAL = 3
-"""If trainers do not wait, no link counts as more than so many usual ones. A rate that is wrong or
-out of date would otherwise make a hot spot."""
+_MOST_USUAL = 1.9
+"""If trainers do not wait, no link counts as more than so many of its region's usual ones. So half
+of a region own equal shares, and a rate that is wrong or out of date makes no hot spot."""
 
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
@@ -46,13 +46,20 @@ class CellPlanner:
 
     def plan(self, view: View, candidates: Collection[str], rates: Mapping[str, float]) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
-        if self.needed_rate and rates:
-            most = _MOST_USUAL * statistics.median(rates.values())
-            rates = {name: min(rate, most) for name, rate in rates.items()}
+        rates = self._bounded(view, rates) if self.needed_rate else rates
         basis = view.slots, view.trees, {*candidates}, dict(rates)
         if not self._last or self._last[0] != basis:
             self._last = basis, self._plan_anew(view, candidates, rates)
         return self._last[1]
+
+    def _bounded(self, view: View, rates: Mapping[str, float]) -> dict[str, float]:
+        bounded = dict(rates)
+        for names in view.trees.values():
+            known = {name: rates[name] for name in names if name in rates}
+            usual = statistics.median(known.values() or [0.0])
+            if usual > 2 * self.needed_rate:  # Or the few that are faster must do it all.
+                bounded |= {name: min(rate, _MOST_USUAL * usual) for name, rate in known.items()}
+        return bounded
 
     def move_on(self, names: Collection[str], view: View) -> None:
         """Those of them that send to another region's owners try a further region's next time."""

@@ -1,6 +1,6 @@
 """Measures a member's link by the traffic from the end of one sum to that of the next.
 
-It errs on the quick side.
+It errs on the quick side, unless the link has been full for a while.
 """
 
 from __future__ import annotations
@@ -19,8 +19,10 @@ _LONGEST_SAMPLE_S = 0.15
 """A longer one means that this process was held up, and not its link."""
 _LEAST_TIMED_BYTES = 512 << 10
 _LEAST_FULL_SAMPLES = 3
-_FALLEN_SAMPLES = 10
-"""After so many in a row with a full link, a far higher rate from before no longer counts."""
+_SUSTAINED_S = 0.45
+"""Acknowledgements come in bursts, so one sample of a full link may show thrice its rate."""
+_FALLEN_S = 0.95
+"""After so long with a full link, a far higher rate from before no longer counts."""
 _OVERFLOW_SHARE = 0.03
 """A link that resends this share of what it delivers is overflowing its queue."""
 
@@ -35,14 +37,18 @@ class LinkMeter:
 
     def begin(self) -> None:
         """A sum has ended, so what was measured before counts no more."""
-        self.rate = 0
-        """The most bytes a second that it has sent. It sends its own gradient as fast as it can."""
-        self._up_rate = self._down_rate = 0.0
+        self._peak_rate = self._up_rate = self._down_rate = self._sustained_rate = 0.0
         self._down_bytes = self._full_samples = 0
-        self._full_rates: deque[float] = deque(maxlen=_FALLEN_SAMPLES)
+        self._full_spell: deque[tuple[int, float]] = deque(maxlen=int(2 * _FALLEN_S / SAMPLE_S))
+        """The bytes and seconds of each sample since the link was last not full."""
         self._counts_when_filled: tuple[int, int] | None = None
         """The bytes delivered and resent when the link was first seen to be full."""
         self._is_overflowing = False
+
+    @property
+    def rate(self) -> int:
+        """The most bytes a second that it can send. It sends its own gradient as fast as it can."""
+        return int(self._sustained_rate or self._peak_rate)
 
     @property
     def is_due(self) -> bool:
@@ -64,7 +70,7 @@ class LinkMeter:
             return
         up_bytes = _growth(earlier, self._delivered_bytes)
         down_bytes = _growth(before, self._received_bytes)
-        self.rate = max(self.rate, int(up_bytes / took_s))
+        self._peak_rate = max(self._peak_rate, up_bytes / took_s)
         self._up_rate = max(self._up_rate, up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
@@ -74,11 +80,26 @@ class LinkMeter:
             resent_bytes = sum(each.resent_bytes for each in outbound)
             self._note_resends(sum(self._delivered_bytes.values()), resent_bytes)
             self._full_samples += 1
-            self._full_rates.append(up_bytes / min(took_s, _LONGEST_SAMPLE_S))
+            self._note_full(up_bytes, took_s)
         else:
-            self._full_rates.clear()
-        if len(self._full_rates) == _FALLEN_SAMPLES and 2 * max(self._full_rates) < self._up_rate:
-            self._up_rate = max(self._full_rates)
+            self._full_spell.clear()
+
+    def _note_full(self, size_bytes: int, took_s: float) -> None:
+        self._full_spell.append((size_bytes, took_s))
+        if took_s > _SUSTAINED_S:  # This process was held up.
+            self._full_spell.clear()
+        self._sustained_rate = max(self._sustained_rate, self._mean_rate(_SUSTAINED_S))
+        if 0 < 2 * (lately := self._mean_rate(_FALLEN_S)) < self._sustained_rate:
+            self._sustained_rate = lately
+
+    def _mean_rate(self, least_s: float) -> float:
+        """Of the last samples, or 0 if the link has not been full for so long."""
+        total_bytes, total_s = 0, 0.0
+        for size_bytes, took_s in reversed(self._full_spell):
+            total_bytes, total_s = total_bytes + size_bytes, total_s + took_s
+            if total_s >= least_s:
+                return total_bytes / total_s
+        return 0.0
 
     def _note_resends(self, delivered_bytes: int, resent_bytes: int) -> None:
         self._counts_when_filled = self._counts_when_filled or (delivered_bytes, resent_bytes)
@@ -89,7 +110,7 @@ class LinkMeter:
     def overflows_below(self, rate: float) -> bool:
         """Whether the uplink is full and drops packets at fewer bytes a second than these."""
         was_full = self._full_samples >= _LEAST_FULL_SAMPLES
-        return was_full and self._is_overflowing and self._up_rate < rate
+        return was_full and self._is_overflowing and (self._sustained_rate or self._up_rate) < rate
 
     def seconds_for(self, size_bytes: int) -> tuple[float, float]:
         """To send and to receive so much, or 0 where that is not known.
@@ -97,7 +118,7 @@ class LinkMeter:
         A low rate upwards is the link's own only if most of its streams were waiting at once.
         """
         was_full = self._full_samples >= _LEAST_FULL_SAMPLES and self._up_rate
-        up_s = size_bytes / self._up_rate if was_full else 0.0
+        up_s = size_bytes / (self._sustained_rate or self._up_rate) if was_full else 0.0
         down_s = size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0
         least_s = CRAWLING_S * (size_bytes < _LEAST_TIMED_BYTES)
         return up_s * (up_s >= least_s), down_s * (down_s >= least_s)

@@ -60,6 +60,7 @@ class Detours:
         """The time and the sum until which each route is avoided."""
         self._broken_s: dict[Edge, float] = {}
         self.avoid(context.view.apart)
+        self.follow_heartbeats()
 
     def present(self) -> Detour:
         if not self.broken:
@@ -87,12 +88,17 @@ class Detours:
             self._broken_s[route] = for_s
             self.broken[route] = now + for_s, self._sums + _BROKEN_SUMS
 
-    def end_sum(self) -> None:
-        """A route that does not even carry heartbeats needs no trial."""
-        self._sums, now = self._sums + 1, self._context.clock.now
+    def follow_heartbeats(self) -> bool:
+        """A route that does not even carry those needs no deadline and no trial. Says whether
+        there is a new one."""
+        before, until = len(self.broken), (self._context.clock.now + _BROKEN_S, self._sums + 1)
         for a, b in parted_regions(self._context):
             for route in (a, b), (b, a):
-                until = now + _BROKEN_S, self._sums + _BROKEN_SUMS
                 self.broken[route] = max(until, self.broken.get(route, until))
+        return len(self.broken) > before
+
+    def end_sum(self) -> None:
+        self.follow_heartbeats()
+        self._sums, now = self._sums + 1, self._context.clock.now
         self._broken_s = {r: s for r, s in self._broken_s.items() if r in self.broken}
         self.broken = {r: at for r, at in self.broken.items() if at[0] > now or at[1] > self._sums}

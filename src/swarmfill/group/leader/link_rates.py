@@ -6,7 +6,9 @@ import math
 import statistics
 from collections.abc import Mapping
 
+from swarmfill.group.allreduce.stripes import FEW
 from swarmfill.group.link_times import NOTABLE_S
+from swarmfill.group.tree import Trees
 
 _FADING = 0.9
 """What is left of a rate after a step that shows a lower one."""
@@ -47,15 +49,19 @@ class LinkRates:
         usual = statistics.median(self.in_use.values() or [0.0])
         return [name for name, rate in self.in_use.items() if 2 * rate < usual]
 
-    def lower(self, rates: Mapping[str, float], needed_rate: float) -> None:
+    def lower(self, rates: Mapping[str, float], needed_rate: float, trees: Trees) -> None:
         """Takes those of full links. An owner that has slowed would otherwise keep its share until
         its old rate has faded. One fall corrects them all, or each would cost a deal.
 
         A link also fills when its peers are held up. So if trainers do not wait, only a fall counts
-        after which it could not keep pace as an owner.
+        after which it could not keep pace as an owner, and none that most of a large region shares.
         """
         least = _AMPLE * needed_rate or math.inf
-        if any(rate < min(self.in_use.get(name, 0) / 2, least) for name, rate in rates.items()):
+        fallen = {n for n, rate in rates.items() if rate < min(self.in_use.get(n, 0) / 2, least)}
+        for names in trees.values() if fallen and needed_rate else ():
+            if len(fallen.intersection(names)) > max(len(names) / 2, FEW):
+                rates, fallen = {n: rates[n] for n in rates.keys() - names}, fallen - {*names}
+        if fallen:
             for name, rate in rates.items():
                 if _STEADY * rate < self.in_use.get(name, 0):
                     self.in_use[name] = self._seen[name] = rate
