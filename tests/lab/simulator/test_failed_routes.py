@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from swarmfill.group.leader import proposer
+from swarmfill.group.leader import detours, proposer
 from swarmfill.group.leader.deadlines import Deadlines, Overdue
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.messages import Bridged, Prepare
@@ -187,13 +187,15 @@ def test_a_bridge_is_given_up_once_the_routes_are_back():
     assert longest_gap_s(world, 3) < 1 and not any(crossings)
 
 
-def test_regions_that_cannot_reach_each_other_exchange_no_stripes():
+def test_regions_that_cannot_reach_each_other_exchange_no_stripes(monkeypatch):
+    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))  # A second guard.
+
     def story():
         world = seated("aaabbbcdd", striped=True)
         cut(world, "ab")
         assert longest_gap_s(world, 15) < 3 and world.whole()
 
-    assert_needs_its_rule(story, Deadlines, "overdue", lambda *_: Overdue([], []))
+    assert_needs_its_rule(story, detours, "parted_regions", lambda _: [])
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -15,7 +15,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S
 from swarmfill.group.messages import MAX_DIGESTS, Hop, Lacks, Tally
 
-_REROUTING_S = 2.0
+_REROUTING_S = 1.0
 """How long a member below a late one may need to get the last update from the leader."""
 
 _QUIET_S = 2.25 * HEARTBEAT_S
