@@ -47,7 +47,7 @@ class Exchange(NamedTuple):
     reduction: Reduction
     duties: tuple[Duty, ...]
     contribution: Contribute | None
-    """A contributor that adds nothing up begins to receive before it has one."""
+    """While it `is_awaiting`, an owner has a guess from its deposits, and any other has none."""
     members: dict[str, Member]
     peers: dict[str, Member]
     """Those that it sends to or hears from."""
@@ -60,7 +60,7 @@ class Exchange(NamedTuple):
     lift: int = 0
     """The view's. The deposits' weights have yet to be lifted."""
     is_awaiting: bool = False
-    """Its contribution is still to come."""
+    """Its trainer has yet to commit."""
 
     def is_same_sum(self, other: Exchange) -> bool:
         return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)

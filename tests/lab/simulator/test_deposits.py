@@ -10,6 +10,7 @@ from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.deposits import Consignment
 from swarmfill.group.messages import Decided, Offer, Slice, StripePlan
+from swarmfill.group.slots import Deposits
 from swarmfill.lab.simulator import exchanger, model
 from swarmfill.lab.simulator.model import Host
 from swarmfill.outer.uplink import Uplink
@@ -111,21 +112,20 @@ def test_a_link_that_the_syncs_nearly_fill_counts_in_each_and_is_sent_no_copy():
     assert_needs_its_rule(story, Attempts, "is_receiving", False)
 
 
-def test_the_sum_does_not_wait_for_a_member_that_is_still_receiving_the_last():
+@pytest.mark.parametrize(
+    "mutant",
+    [(StripePlan, "is_hopeful", property(lambda _: False)), (Deposits, "foresee", lambda *_: None)],
+)
+def test_the_sum_waits_for_no_trainer_that_has_deposited_its_offer(reliable, mutant):
     def story():
-        with streamed("slowest", 6) as (world, (slow,), _):
-            node, owner = (world.workers[name].sidecar.node for name in (slow, "w1"))
-            for _ in range(300):
-                world.timeline.run(0.01)
-                attempts = owner.replica.round.attempts
-                is_added = attempts.exchange and slow not in attempts.headway.awaited.terms
-                has_committed = node.view.step == owner.view.step and node.replica.round.entered
-                if is_added and attempts.headway.moved_bytes and not has_committed:
-                    assert any(slow in duty.depositors for duty in attempts.exchange.duties)
-                    return
-            raise AssertionError("its offer was never added before it had committed")
+        world = group(REGIONS, **JOB | {"step_s": 1.0})
+        take_steps(world, 4)
+        nodes, step = [each.sidecar.node for each in world.workers.values()], view(world).step
+        run_briskly_until(world, lambda: all(node.view.step > step for node in nodes))
+        run_briskly_until(world, lambda: all(node.context.summed for node in nodes))
+        assert not any(node.replica.round.entered for node in nodes)
 
-    assert_needs_its_rule(story, StripePlan, "is_hopeful", property(lambda _: False))
+    assert_needs_its_rule(story, *mutant)
 
 
 def test_a_member_that_is_several_steps_behind_catches_up_in_stripes():

@@ -155,6 +155,8 @@ class Attempts:
                 self.follow(plan, contribution)
         if self.plan and self._awaits_gradient and contribution:
             self._enter(self.plan, contribution)
+        elif self.plan and self._awaits_gradient and not self.exchange:
+            self._begin_ahead(self.plan)
         if self.plan:
             for tally in self.tallies(self._context.peers.table.values()):
                 self.holders |= int.from_bytes(tally.holders, "little") & self.receivers
@@ -177,11 +179,22 @@ class Attempts:
         if self._awaits_gradient and contribution:
             self._enter(plan, contribution)
         elif self._awaits_gradient:
-            if plan.offer_bytes and me not in stripes.owners(view, plan):
-                self.exchange = self._exchange_for(plan, None)
+            self._begin_ahead(plan)
         # One that came back under its name, with no rank, must not stand in for its past self.
         elif mask & self.receivers or (me in plan.guests and not mask):
             self.exchange = self._exchange_for(plan, None)
+
+    def _begin_ahead(self, plan: StripePlan) -> None:
+        """Its trainer may still be applying the last step, which need not hold this sum up."""
+        context, view = self._context, self._context.view
+        if not plan.offer_bytes:
+            return
+        if context.me.name not in stripes.owners(view, plan):
+            self.exchange = self._exchange_for(plan, None)
+        elif plan.is_hopeful:
+            if own := context.deposits.foresee(view.step, plan.length, plan.offer_bytes):
+                self._started_at = self._moved_at = context.clock.now
+                self.exchange = self._exchange_for(plan, own)
 
     def _enter(self, plan: StripePlan, contribution: Contribute) -> None:
         offer_bytes = contribution.slots.offer_bytes if contribution.slots else 0

@@ -1,6 +1,6 @@
 """An owner's side of the deposits: the stripes that it keeps, and those that a sum takes.
 
-A hopeful plan takes whatever a member has deposited in the slots of the owner's own commit.
+A hopeful plan takes whatever a member has deposited in the slots of the owner's own offers.
 So it does not wait for a member that is still receiving the last total. If that member then commits
 something else, the marks do not cancel, and the next plan takes only what has been committed.
 """

@@ -63,10 +63,8 @@ class _Job:
             return 0
         if exchange.is_awaiting or self.unadded:
             return None
-        leaving = (n for n, duty in enumerate(exchange.duties) if duty.parent and not duty.feeders)
-        return checksums.total(
-            [*(_mark(n, exchange.own_term(n)) for n in leaving), -self.used_marks]
-        )
+        given = (_mark(n, exchange.own_term(n)) for n in range(len(exchange.duties)))
+        return checksums.total([*given, -self.used_marks])
 
 
 def _mark(stripe: int, term: _Term | None) -> int:
@@ -234,6 +232,7 @@ class Exchanger:
             values[stripe, None] = [sum(each) for each in zip(*filter(None, terms), strict=True)]
             circuit.summed(stripe)
             job.unadded.remove(stripe)
+            job.used_marks += _mark(stripe, exchange.own_term(stripe))
         for stripe, name, own in circuit.ships():
             shipped = _weighted(exchange.own_term(stripe)) if own else values[stripe, None]
             if name in exchange.peers and (peer := self._peer(name)):
