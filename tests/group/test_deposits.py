@@ -22,9 +22,6 @@ from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.slots import Deposits
 from tests.group.striped import VALUES, play
 
-SLOTS = 13
-OFFER_BYTES = 4 * VALUES // SLOTS
-
 
 @pytest.mark.parametrize("seed", range(12))
 def test_an_owner_expects_just_the_stripes_that_are_deposited_with_it(seed):
@@ -107,17 +104,17 @@ def test_a_commit_gets_just_the_offers_that_it_names_or_none():
     assert held.draw(given) == replace(given, offers=(None, None), flaw=events.Flaw.DECLARED)
 
 
-def deposit_ahead(worker, guess):
+def deposit_ahead(worker, guess, count=13):
     """With each gradient it deposits the next, with the values that it would `guess`, or none."""
     submit, held, tickets = worker.service.submit, {}, {}
 
     def put(step, value):
-        for slot in range(SLOTS * step, SLOTS * step + SLOTS):
-            # Only most of them fit beside the present step's.
+        for slot in range(count * step, count * step + count):
+            # Not all of 13 fit beside the present step's, and then no owner begins ahead.
             if held.get(slot) != value and (
                 value is None or len(held) < MAX_DEPOSITS or slot in held
             ):
-                values = b"" if value is None else np.full(VALUES // SLOTS, value, "f").tobytes()
+                values = b"" if value is None else np.full(VALUES // count, value, "f").tobytes()
                 held.pop(slot, None)
                 held.update({} if value is None else {slot: value})
                 tickets[slot] = max(tickets.values(), default=0) + 1
@@ -126,10 +123,10 @@ def deposit_ahead(worker, guess):
     def drawn(command):
         if not isinstance(command, events.Contribute):
             return submit(command)
-        for step in {slot // SLOTS for slot in held} - {command.step}:
+        for step in {slot // count for slot in held} - {command.step}:
             put(step, None)
         put(command.step, worker.number)
-        slots = events.Slots(SLOTS * command.step, SLOTS, OFFER_BYTES)
+        slots = events.Slots(count * command.step, count, 4 * VALUES // count)
         named = tuple(tickets[slot] for slot in slots.numbers)
         submit(replace(command, payload=b"", slots=slots, tickets=named, period_s=1.0))
         return put(command.step + 1, guess(command.step + 1))
@@ -137,7 +134,10 @@ def deposit_ahead(worker, guess):
     worker.service.submit = drawn
 
 
-def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(tmp_path, monkeypatch):
+@pytest.mark.parametrize("count", [1, 13])
+def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(
+    tmp_path, monkeypatch, count
+):
     begin, plans = exchanger.Exchanger._begin, set()
 
     def note(self, exchange):
@@ -146,11 +146,11 @@ def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(tmp_pa
         begin(self, exchange)
 
     async def story(group, workers):
-        deposit_ahead(workers[0], lambda step: 1)
-        deposit_ahead(workers[1], lambda step: 2 if step % 4 else 99)
-        deposit_ahead(workers[2], lambda step: 3 if step % 3 else None)
-        deposit_ahead(workers[3], lambda step: 4)
-        deposit_ahead(workers[4], lambda step: 5)
+        deposit_ahead(workers[0], lambda step: 1, count)
+        deposit_ahead(workers[1], lambda step: 2 if step % 4 else 99, count)
+        deposit_ahead(workers[2], lambda step: 3 if step % 3 else None, count)
+        deposit_ahead(workers[3], lambda step: 4, count)
+        deposit_ahead(workers[4], lambda step: 5, count)
         await group.until(lambda: sum(is_hopeful for _, is_hopeful in plans) > 8)
         workers[3].kill()
         for _ in range(3):
