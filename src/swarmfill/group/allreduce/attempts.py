@@ -191,10 +191,11 @@ class Attempts:
             return
         if context.me.name not in stripes.owners(view, plan):
             self.exchange = self._exchange_for(plan, None)
-        elif plan.is_hopeful:
-            if own := context.deposits.foresee(view.step, plan.length, plan.offer_bytes):
-                self._started_at = self._moved_at = context.clock.now
-                self.exchange = self._exchange_for(plan, own)
+        elif plan.is_hopeful and (
+            own := context.deposits.foresee(view.step, plan.length, plan.offer_bytes)
+        ):
+            self._started_at = self._moved_at = context.clock.now
+            self.exchange = self._exchange_for(plan, own)
 
     def _enter(self, plan: StripePlan, contribution: Contribute) -> None:
         offer_bytes = contribution.slots.offer_bytes if contribution.slots else 0
