@@ -44,5 +44,7 @@ A join of 200,000 arrays of 64 bytes spent 3 of its 3.2 to 3.9 s on Python for e
 | Specs and views | 0.29 | 0.18 | They are mapped in bulk, by type. |
 | The whole join, without the profiler | 3.2 | 1.3 | |
 
+On 32 idle cores, 87b1b0e9 took 2.33 s and 7fa002b4 took 1.36. In two more pairs the host was starved: 3.50 and 1.99, and 4.21 and 1.81. **The aim of 1 s is not met.**
+
 What is left is about a dozen objects and five dictionary entries for each array, at 0.7 s, and then the donor's description of 12 MB, which is asked for only after the walk.
 Going below 1 s needs a description that names no array, for a joiner whose layout already has the donor's hash.

@@ -35,6 +35,21 @@ Every joiner has a link to the leader until it has a rank, so the leader's cost 
 | Each member knocked at every voter half a second after its admission. | A crowd spreads its knocks, to about 20 a second for each voter. |
 | In a large step, each message cost a description of the group. | [Its own entry](bugs/crowd-swamps-the-voters.md) has that. |
 
+## On 32 cores
+
+7fa002b4 ran three times. Only in the third did the processors wait for their host for under a tenth of their time. In the second they waited for a fifth, and in the first for nearly as long as they ran.
+
+| | aim | third run | second | first |
+| --- | --- | --- | --- | --- |
+| 500 light workers are members, s: half; 90%; last | 20 | 9.6; 16.4; **20.4** | 10.4; 19.6; 22.8 | under half after 24 s |
+| 160 members of 15 MB on shaped links are in, s | 20 | 18.1 | 15.9 | one was refused |
+| 25 of them are replaced at once, p95, s | 1.8 | **2.63** | 2.20 | |
+
+The cores were 92% busy until 90% of the 500 were in, so these are bound by the machine. A worker's start takes about 0.45 core-seconds, and 500 members then use 20 cores,
+which makes the limit about 12 s. The replacements' links allow 0.2 s, but they share the cores with 135 members and with the lab's links. On separate machines the p95 is about 1 s.
+
+The refusal came from a founder that was too slow to vouch within ten seconds. A joiner that has met a crowd now waits out any such delay.
+
 ## 1,000 real workers
 
 The question for real machines was whether one founder can let 1,000 in, since 32 cores hold about 580. `benchmarks/crowd` ran on 40 machines of 4 cores, in four regions
@@ -72,6 +87,6 @@ spreads the first two. To spread the others, newcomers would have to get their r
 ## What was measured and left alone
 
 - **The sidecar's start** takes 142 ms of CPU at best: 14 for the interpreter, and about 60 for asyncio, uvloop, msgspec and what they import. The rest is flat over 170 modules. The largest
-  item is msgspec's reading of annotations, at a seventh. `prepare` hides all of it, and a fork of the trainer [stays rejected](after-the-last-byte.md).
+  item is msgspec's reading of annotations, at a seventh. Evaluating them at once in six modules saved 6% of the whole, which is near the noise, and was not kept. `prepare` hides all of it, and a fork of the trainer [stays rejected](after-the-last-byte.md).
 - **A member's steps** cost its sidecar 12.6 ms each on a busy machine, in 23 wake-ups. Its 11 polls take a third of that. In half of a pile-up, polls were a fifth of the
   sidecars' time, handshakes and records a seventh, and no other item reached a tenth.

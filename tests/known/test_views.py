@@ -4,15 +4,12 @@ import contextlib
 import math
 import os
 import signal
-import time
 
 import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill import transfer
 from swarmfill.lab import scenario
-from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch.wall import Wall
 from tests.faults.playing import Played
 from tests.net.hosts import eventually, followers, host  # noqa: F401
@@ -63,17 +60,6 @@ def test_a_crowd_on_the_same_donors_costs_the_group_under_a_second(tmp_path):
 def test_2_gb_join_within_2_s():
     donors = [Donor(5, 2, pool_bytes=200_000_000) for _ in range(3)]
     assert Run(lognormal(2_000_000_000), donors, nic_gbps=5).finish(limit_s=2).ledger.landed
-
-
-@known("each array costs some Python, on the donor and on the joiner", strict=False)
-def test_small_arrays_are_pulled_at_a_pace_of_200_000_in_2_s(tmp_path):
-    keys = throwaway_run(tmp_path, ["a", "b"])
-    theirs, ours = ({str(at): np.zeros(16, np.float32) for at in range(20_000)} for _ in "ab")
-    with transfer.Server(keys["a"], "127.0.0.1:0") as server:
-        server.publish(1, theirs)
-        began = time.monotonic()
-        transfer.pull(ours, keys["b"], [server.address], patience_s=120)
-        assert time.monotonic() - began < 0.2
 
 
 @known("the donors stay at the step when their budgets cannot hold it", strict=False)

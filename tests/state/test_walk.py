@@ -92,3 +92,17 @@ def test_an_array_is_known_as_lent_for_as_long_as_it_lives(values):
     state.clear()
     Tree({}).prepare()
     assert key not in identity._lent
+
+
+def test_a_first_walk_and_a_load_call_no_python_for_each_array():
+    def calls(count):
+        tree, made = Tree({f"l{n}": {"w": np.zeros(3), "m": np.zeros(2)} for n in range(count)}), []
+        sys.setprofile(lambda _, event, __: made.append(event == "call"))
+        try:
+            tree.prepare()
+            tree.load(tree.capture().describe())
+        finally:
+            sys.setprofile(None)
+        return sum(made)
+
+    assert calls(2000) < 4 * 2000  # A few for each container.
