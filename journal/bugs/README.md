@@ -1157,7 +1157,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
 | 4 | [A join from far donors is 20 to 110 ms slower than at 3bb0b7c](far-joins-became-slower.md) | Open |
-| 4 | [A join of 200,000 small arrays takes about 2 s](many-tensors-slow-join.md) | Open |
+| 4 | [A join of 200,000 small arrays took over 2 s](many-tensors-slow-join.md) | Fixed |
 | 4 | [A joiner could ask neither a slow peer nor the members](passed-over-peer-blocks-imports.md) | Fixed |
 | 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
