@@ -99,14 +99,15 @@ def assert_trains(scheme, worker):
 
 @pytest.fixture
 def entered(monkeypatch):
-    """By adapter, whether its model had the synced weights when its worker had entered the run."""
+    """By adapter, whether its model had the synced weights when its worker had been made."""
     found, kind = {}, type(on_meta())
 
     def worker(scheme, core, usual=kind.worker):
+        made = usual(scheme, core)
         synced = torch.cat([scheme._synced.weights(at) for at in range(4)])
         live = [each.view(-1) for each in scheme._model.parameters() if each.requires_grad]
         found[scheme] = torch.equal(torch.cat(live), synced.float())
-        return usual(scheme, core)
+        return made
 
     monkeypatch.setattr(kind, "worker", worker)
     return found

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple, Protocol
 
 
@@ -50,13 +50,6 @@ class Relay:
         self._theirs, self._shared = theirs, shared
         for tensor in list(self._complete):
             self.landed(tensor, False)
-
-    def detach(self, tensors: Iterable[str]) -> None:
-        """All of these are now complete in the other state."""
-        theirs, self._theirs = self._theirs, None
-        for tensor in tensors:
-            if theirs and not (tensor in self._complete and tensor in self._shared):
-                theirs.landed(tensor, False)
 
     def stepped(self, tensor: str) -> None:
         if tensor in self._complete:

@@ -81,4 +81,4 @@ class Move:
                 stand_in.free([name])
         load.begin(capture.describe())
         load.settle(range(len(self._names)))
-        stand_in.arrivals.detach(self._names)
+        stand_in.arrivals.attach(None, ())

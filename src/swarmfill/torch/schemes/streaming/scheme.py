@@ -74,7 +74,7 @@ T = TypeVar("T")
 
 _PRECISIONS = (torch.bfloat16, torch.float32)
 _NOTABLE_WAIT_S = 10.0
-_CHECK_PAUSE_S = 0.0002
+_LOCK_PAUSE_S = 0.0001
 """Between two parts, so that a sync which waits for the lock gets it."""
 
 
@@ -382,7 +382,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         """Does during the first step what its commit would otherwise have to do."""
 
         def check() -> None:
-            while not is_over.wait(_CHECK_PAUSE_S) and self._check_next_copied():
+            while not is_over.wait(_LOCK_PAUSE_S) and self._check_next_copied():
                 pass
 
         is_over = threading.Event()
@@ -618,9 +618,25 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _restart(self) -> None:
         self._averaged.restart()
         spare, written = None, self._landing.take()
+        is_joiner = bool(self._sync_thread and self._synced.is_untrained and self._synced.arrays)
         for part in range(self._schedule.parts):
-            if part not in written:
+            if part in written:
+                continue
+            if is_joiner:
+                self._write_first(part)
+            else:
                 spare = self._reset(part, spare)
+
+    def _write_first(self, part: int) -> None:
+        """Saves `_reset`'s copy, since a joiner has the whole model to write and no sync to make.
+
+        The sync thread asks for the rank and the lease meanwhile.
+        """
+        with self._synced.lock:
+            self._synced.missed.pop(part, None)
+            self._live.write_landed(part, self._synced.weights(part), mirrored=False)
+            self._copied.add(part)
+        time.sleep(_LOCK_PAUSE_S)
 
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
         """Overwrites one part of the model with the group's weights, and returns a spare copy.
