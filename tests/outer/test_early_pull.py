@@ -241,6 +241,12 @@ def test_a_move_that_goes_wrong_is_found_and_pulled_again(founder, config, monke
         assert_trains(scheme, worker)
 
 
+def test_an_interrupt_is_not_taken_for_a_failure_of_the_early_pull(founder, config):
+    scheme = on_meta()
+    with pulled(config), pytest.raises(swarmfill.WorkerClosed, match="interrupted"):
+        swarmfill.join(scheme.state, scheme.apply, config, on_start=lambda interrupt: interrupt())
+
+
 def test_an_interrupted_join_leaves_a_state_that_nobody_can_found_from(founder, config):
     def interrupt(_):
         raise KeyboardInterrupt

@@ -49,7 +49,11 @@ class EarlyPull:
                 self._thread = thread if shortage.try_start(thread) else None
 
     def close(self) -> None:
-        self._halt(is_closing=True)
+        with self._lock:
+            self._is_halted, engine = True, self._engine
+        if engine:
+            engine.sidecar.interrupt()
+        self._await_thread()
         self._drop()
 
     def hand_over(
@@ -65,14 +69,18 @@ class EarlyPull:
         if start.members or _terms(config) != _terms(self._config):
             log.info("The early pull is of no use: this worker starts otherwise than it prepared.")
             return None
-        if (engine := self._engine) and on_start:
-            on_start(engine.sidecar.interrupt)
-        self._halt(is_closing=False)
-        if not ((stand_in := self._stand_in) and self._engine and not self._engine.closed):
+        with self._lock:
+            self._is_halted, engine, stand_in = True, self._engine, self._stand_in
+        if not (engine and stand_in):
             return None
-        if on_start and not engine:
-            on_start(self._engine.sidecar.interrupt)
-        engine = self._engine
+        if on_start:
+            on_start(engine.sidecar.interrupt)
+        engine.call()
+        self._await_thread()
+        if engine.sidecar.was_interrupted:
+            engine.sidecar.require_alive()
+        if engine.closed or engine.sidecar.failed:
+            return None
         if obstacle := obstacle_to_moving(stand_in, state):
             log.info("The early pull is of no use: %s.", obstacle)
             return None
@@ -88,13 +96,7 @@ class EarlyPull:
         self._engine = self._stand_in = None
         return engine
 
-    def _halt(self, is_closing: bool) -> None:
-        with self._lock:
-            self._is_halted = True
-            if (engine := self._engine) and is_closing:
-                engine.sidecar.interrupt()
-            elif engine:
-                engine.call()
+    def _await_thread(self) -> None:
         if self._thread:
             self._thread.join()
 
@@ -108,8 +110,7 @@ class EarlyPull:
 
     def _run(self) -> None:
         try:
-            if engine := self._start(self._describe()):
-                engine.pull_early()
+            self._start(self._describe()).pull_early()
         except Exception as error:
             expected = isinstance(error, SwarmfillError) or shortage.is_shortage(error)
             level = logging.DEBUG if self._is_halted else logging.INFO
@@ -126,7 +127,7 @@ class EarlyPull:
         finally:
             puller.end()
 
-    def _start(self, description: Description) -> Engine | None:
+    def _start(self, description: Description) -> Engine:
         """The program may yet build a model of its own beside the copy."""
         if description.nbytes >= headroom.free_memory_bytes() / 2:
             raise JoinRefused("the state would take half of the free memory")
