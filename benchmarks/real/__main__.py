@@ -215,6 +215,8 @@ def time_transfer(site: Site, options: argparse.Namespace, folder: Path) -> Json
     first = {}
     if not options.checkpoint:
         members, counted = [*members, joiner], joiner.hear()
+        marks = counted["timeline_s"] | {"counted": counted["at_s"]}
+        timeline |= {name: at_s - asked_s for name, at_s in marks.items()}
         result["syncs_until_counted"] = counted["syncs"]
         result["until_counted_s"] = counted["at_s"] - ended_s
         result["until_commit_says_so_s"] = counted["seen_s"] - ended_s

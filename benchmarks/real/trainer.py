@@ -152,7 +152,9 @@ def train(worker, job, model, optimizer, scheme):
     its optimizer took."""
     smallest = min((each for each in model.parameters() if each.requires_grad), key=torch.numel)
     commits, counted, last_step = [(time.monotonic(), 0.0)], False, math.inf
+    first_batch_s = None
     for _ in worker.batches(range(SAMPLES)):
+        first_batch_s = first_batch_s or time.monotonic()
         # The loading of a batch counts as part of the step, up to a fifth of it.
         time.sleep(max(0.8 * job["step_s"], commits[-1][0] + job["step_s"] - time.monotonic()))
         smallest.sum().backward()
@@ -160,7 +162,9 @@ def train(worker, job, model, optimizer, scheme):
         commits.append((time.monotonic(), optimizer.took_s))
         if job["name"] in contributors and not (counted or job["rank"]):
             counted = True
-            say(seen_s=commits[-1][0], **scheme.first_counted(job["name"], commits[0][0]))
+            marks = {"first batch": first_batch_s, "first commit": commits[1][0]}
+            first = scheme.first_counted(job["name"], commits[0][0])
+            say(seen_s=commits[-1][0], timeline_s=marks, **first)
         while select.select([sys.stdin], [], [], 0)[0]:
             if (order := hear()) == "step":
                 say(step=worker.step)

@@ -15,6 +15,7 @@ import torch
 import swarmfill
 from swarmfill.outer.early_state import EarlyState
 from swarmfill.start import notes
+from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.worker.joining import reseeding
 from swarmfill.worker.joining.moving import Move
 from swarmfill.worker.life.early import Early
@@ -97,6 +98,12 @@ def assert_trains(scheme, worker):
     assert worker.core.controls.mismatches == worker.statistics().reloads == 0
 
 
+def has_synced_weights(scheme):
+    synced = torch.cat([scheme._synced.weights(at) for at in range(4)])
+    live = [each.view(-1) for each in scheme._model.parameters() if each.requires_grad]
+    return torch.equal(torch.cat(live), synced.float())
+
+
 @pytest.fixture
 def entered(monkeypatch):
     """By adapter, whether its model had the synced weights when its worker had been made."""
@@ -104,9 +111,7 @@ def entered(monkeypatch):
 
     def worker(scheme, core, usual=kind.worker):
         made = usual(scheme, core)
-        synced = torch.cat([scheme._synced.weights(at) for at in range(4)])
-        live = [each.view(-1) for each in scheme._model.parameters() if each.requires_grad]
-        found[scheme] = torch.equal(torch.cat(live), synced.float())
+        found[scheme] = has_synced_weights(scheme)
         return made
 
     monkeypatch.setattr(kind, "worker", worker)
@@ -128,6 +133,22 @@ def test_a_join_builds_on_the_copy_and_fetches_nothing_more(founder, config, ent
             assert torch.equal(scheme._model.frozen, founder.scheme._model.frozen)
             assert torch.equal(scheme._model.table, torch.arange(64.0) / 64)
             assert_trains(scheme, worker)
+
+
+def test_a_part_that_syncs_while_the_model_is_written_is_written_again(
+    founder, config, monkeypatch
+):
+    def write_together(landing, parts, usual=Landing.write_together):
+        written, syncs = usual(landing, parts), scheme._synced.syncs
+        eventually(lambda: founder.train(1) or scheme._synced.syncs > syncs + 4)
+        return written
+
+    monkeypatch.setattr(Landing, "write_together", write_together)
+    with pulled(config), (scheme := on_meta()).join(config):
+        eventually(lambda: scheme._synced.syncs >= founder.worker.step)
+        assert not has_synced_weights(scheme)
+        scheme._begin_training()
+        assert has_synced_weights(scheme)
 
 
 def test_a_join_in_the_middle_of_the_pull_goes_on_with_it(founder, config, entered, monkeypatch):

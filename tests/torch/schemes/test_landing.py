@@ -13,6 +13,7 @@ import swarmfill
 from swarmfill.state.premapping import Use
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.local.live import Live
+from swarmfill.torch.schemes.streaming import landing
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.target import StateTarget
@@ -277,3 +278,13 @@ def test_so_does_a_model_that_is_built_on_the_meta_device(configs):
             model = torch.nn.Linear(768, 768)
         StreamingDiLoCo(model, torch.optim.SGD(model.parameters()))
         assert np.may_share_memory(reserved, model.weight.detach().numpy())
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32])
+def test_parts_that_are_written_together_are_cut_anywhere(dtype, monkeypatch):
+    monkeypatch.setattr(landing, "_PIECE_BYTES", 1000)
+    model = torch.nn.Sequential(torch.nn.Linear(37, 91), torch.nn.Linear(91, 53)).to(dtype)
+    scheme = StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=3, parts=3)
+    synced = torch.cat([scheme._synced.weights(part).normal_() for part in range(3)])
+    assert scheme._landing.write_together(range(3)) == {0, 1, 2}
+    assert torch.equal(torch.cat([each.view(-1) for each in model.parameters()]), synced.to(dtype))

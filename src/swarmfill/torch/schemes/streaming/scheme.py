@@ -618,25 +618,31 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _restart(self) -> None:
         self._averaged.restart()
         spare, written = None, self._landing.take()
-        is_joiner = bool(self._sync_thread and self._synced.is_untrained and self._synced.arrays)
-        for part in range(self._schedule.parts):
-            if part in written:
-                continue
-            if is_joiner:
-                self._write_first(part)
-            else:
-                spare = self._reset(part, spare)
+        parts = [part for part in range(self._schedule.parts) if part not in written]
+        if self._sync_thread and self._synced.is_untrained and self._synced.arrays:
+            self._write_first(parts)
+            return
+        for part in parts:
+            spare = self._reset(part, spare)
 
-    def _write_first(self, part: int) -> None:
-        """Saves `_reset`'s copy, since a joiner has the whole model to write and no sync to make.
+    def _write_first(self, parts: Sequence[int]) -> None:
+        """A joiner may have the whole model to write, so it does without `_reset`'s copy.
 
-        The sync thread asks for the rank and the lease meanwhile.
+        The sync thread asks for the rank and the lease meanwhile. A part that it changes from now
+        on is `missed`, and so is written again before the first step goes into it.
         """
-        with self._synced.lock:
-            self._synced.missed.pop(part, None)
-            self._live.write_landed(part, self._synced.weights(part), mirrored=False)
-            self._copied.add(part)
-        time.sleep(_LOCK_PAUSE_S)
+        synced = self._synced
+        with synced.lock:
+            for part in parts:
+                synced.missed.pop(part, None)
+        is_plain = not (self.team or any(map(self._inner.copies, self._inner.params.values())))
+        written = self._landing.write_together(parts) if is_plain else ()
+        for part in parts:
+            if part not in written:
+                with synced.lock:  # An optimizer's own copy must get the same values.
+                    self._live.write_landed(part, synced.weights(part), mirrored=False)
+                time.sleep(_LOCK_PAUSE_S)
+        self._copied.update(parts)
 
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
         """Overwrites one part of the model with the group's weights, and returns a spare copy.
