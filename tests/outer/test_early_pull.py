@@ -135,9 +135,7 @@ def test_a_join_builds_on_the_copy_and_fetches_nothing_more(founder, config, ent
             assert_trains(scheme, worker)
 
 
-def test_a_part_that_syncs_while_the_model_is_written_is_written_again(
-    founder, config, monkeypatch
-):
+def test_a_part_that_syncs_during_the_models_write_is_written_again(founder, config, monkeypatch):
     def write_together(landing, parts, usual=Landing.write_together):
         written, syncs = usual(landing, parts), scheme._synced.syncs
         eventually(lambda: founder.train(1) or scheme._synced.syncs > syncs + 4)
