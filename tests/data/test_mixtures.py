@@ -148,6 +148,16 @@ def test_the_shares_of_any_ten_rounds_are_within_a_point_also_after_a_lab_was_aw
     assert shares(group.run(1000)) == pytest.approx(WEIGHTS, abs=0.01)
 
 
+def test_batches_that_come_back_count_once_towards_the_shares():
+    group, counts = five_labs(), collections.defaultdict(collections.Counter)
+    for life in range(20):
+        gone = next(name for name in group.speeds if name.startswith("kobe"))
+        group.speeds[f"kobe/new{life}"] = 1
+        for name, each in group.run(50, departed=[gone]).items():
+            counts[name] += each
+    assert shares(counts) == pytest.approx(WEIGHTS, abs=0.01)
+
+
 def test_a_lab_that_is_too_small_for_its_weight_trains_on_nothing_else():
     sources = {"web": Source(10**9, weight=1), "own": Source(10**9, weight=1, labs=["oslo"])}
     group = Labs(Sampler(sources, 4), dict.fromkeys(["oslo/a", "lima/a", "lima/b", "oslo2/a"], 1))
