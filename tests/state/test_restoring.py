@@ -12,7 +12,7 @@ class Counter:
         self._limit = limit
         restoring.register(self)
 
-    def resumed(self, saved):
+    def resumed(self, saved, skip=0):
         if saved["count"] > self._limit:
             raise ConfigError("it has counted further")
         return {**saved, "limit": self._limit}
