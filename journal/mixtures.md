@@ -57,10 +57,11 @@ showed it skipping a just-added source in place of the spike's data. It now runs
 ## Checks
 
 `python -m tests.outer.mixed_stories A B` plays the streaming stories on mixtures with labs, through added, grown, dropped and moved sources, skips and lost labs. Each sample must reach each weight once or be counted, and never leave its lab.
+Of 4,400 seeds two never ended: the one above, and one in which the story kept a finished trainer in the group, as the only checker of a held batch. A real one leaves.
 400 states that 87b1b0e9 wrote, with changed seeds, sizes and open leases, went on in exactly the batches that that release gave. Eight are stored.
 
 `python -m tests.faults.mixture FOLDER` records five real trainers in three labs and a holder, on three sources of which one is a lab's. The run has joins, kills, the loss and return of that lab, a change of weights, a handover that adds a source and appends to another,
-and a restore that skips. Each sample moves a block of its own in each part, so the sums say what they hold. In the first run, 4,900 samples reached each part once, and the other 800 reached none and were counted as skipped. The judge refuses four forged records.
+and a restore that skips. Each sample moves a block of its own in each part, so the sums say what they hold. In four runs of four, 4,900 to 5,044 of the 5,700 samples reached each part once, and the others reached none and were counted as skipped. The judge refuses four forged records.
 
 ## Shares
 

@@ -83,8 +83,10 @@ class MixedStory(Story):
     def _tick(self):
         """Once it is calm, the operator gives each lab a worker that is not held back."""
         is_over = self.state.sampler.done and any(each.books.finished for each in self.fates)
+        for each in [each for each in self.fates if each.books.finished and not is_over]:
+            self.leave(each)  # It ended alone, owing samples. A held batch would wait for it.
         for lab in () if self.is_stormy or is_over else LABS:
-            own = [each for each in self._of(lab) if not each.books.finished]
+            own = self._of(lab)
             is_held = {each.name for each in own} <= self.state.memory.held
             if is_held and self.dice.random() < (0.003 if own else 0.02):
                 self.die(own[0]) if len(own) > 1 else None
