@@ -139,7 +139,8 @@ class Round:
         total = self.collection.total()
         declared = sum(ranks for kind, ranks in total.kinds().items() if kind.flaw is Flaw.DECLARED)
         said = ((rank, each.slots) for rank, each in total.timings.items())
-        return declared & sum(1 << rank for rank, s in said if s and s.size_bytes == length)
+        fitting = (1 << rank for rank, slots in said if slots and slots.size_bytes == length)
+        return declared and declared & sum(fitting)
 
     def receive(self, name: str, part: Part, payload: Payload) -> None:
         view, topology = self._context.view, self._context.topology

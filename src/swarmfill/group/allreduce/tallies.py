@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import statistics
 import struct
 from collections.abc import Collection, Iterable
@@ -20,6 +21,11 @@ _REROUTING_S = 1.0
 
 _QUIET_S = 2.25 * HEARTBEAT_S
 """What a member said before so long a silence no longer counts."""
+
+
+@functools.lru_cache(maxsize=2)
+def _ranks(packed: bytes) -> frozenset[int]:
+    return frozenset(bits.ranks(int.from_bytes(packed, "little")))
 
 
 class Tallies:
@@ -73,12 +79,14 @@ class Tallies:
     def checksums(self) -> list[int]:
         """Its own entry and every contributor's, or none while one is missing."""
         context, plan, own = self._context, self._attempts.plan, self._attempts.headway.checksum
-        known = {rank: entry for each in self._heard() for rank, entry in each.checksums.items()}
-        ranks = int.from_bytes(plan.contributors, "little") if plan else 0
-        others = [rank for rank in bits.ranks(ranks) if context.view.slots[rank] != context.me.name]
-        if own is None or not known.keys() >= {*others}:
+        if own is None or plan is None:
             return []
-        return [own, *(known[rank] for rank in others)]
+        known = dict[int, int]()
+        for each in self._heard():
+            known |= each.checksums
+        own_rank = context.topology.rank.get(context.me.name)
+        others = _ranks(plan.contributors) - {own_rank}
+        return [own, *map(known.__getitem__, others)] if known.keys() >= others else []
 
     def is_seconded(self) -> bool:
         """Whether another member holds the same total as this one."""
