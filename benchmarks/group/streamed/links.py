@@ -29,6 +29,8 @@ class WideNetwork(Network):
         """Members know their links' rates at once, where real ones have to measure them."""
         self._windows: dict[tuple[str, str], tuple[float, float]] = {}
         """For each edge, its window in bytes and when it was last used."""
+        self._repairs: dict[tuple[str, str], tuple[float, float]] = {}
+        """For each edge, how long repairs have held its burst of stripes up, and when that ends."""
 
     def is_far(self, a: str, b: str) -> bool:
         return b in self.hosts and self.hosts[a].region != self.hosts[b].region
@@ -68,11 +70,18 @@ class WideNetwork(Network):
         return busy_until > self._timeline.now + _QUEUE_S
 
     def _repairs_s(self, a: str, b: str, size_bytes: float) -> float:
-        """Each repair of lost packets takes a round trip, and may be lost in turn."""
+        """Each repair of lost packets takes a round trip, and may be lost in turn.
+
+        TCP sends on meanwhile, so a stripe that follows another is held up only if it needs longer.
+        """
         repairs_s, packets = 0.0, size_bytes / _PACKET_BYTES
         while self.is_far(a, b) and self._chance.random() > (1 - self.far_loss) ** packets:
             repairs_s, packets = repairs_s + self.rtt_s(a, b), max(packets * self.far_loss, 1)
-        return repairs_s
+        now, (paid_s, until) = self._timeline.now, self._repairs.get((a, b), (0.0, 0.0))
+        paid_s *= now <= until
+        more_s = max(repairs_s - paid_s, 0.0)
+        self._repairs[a, b] = paid_s + more_s, now + more_s + self.rtt_s(a, b)
+        return more_s
 
     def send(self, source, send) -> None:
         name, link = source.host.name, source.links.get(send.address)
