@@ -26,13 +26,13 @@ A member has up to three parts in a sum. **Two are safe by construction. The thi
 
    | overdue | after | remedy | remembered for |
    | --- | --- | --- | --- |
-   | a route between regions, if no few members account for what it lacks | its owners' time | Neither region is the root of a stripe. If no region reaches all, the fewest members are **muted**: they only receive. | 15 s, doubling to 120, or while its heartbeats fail |
+   | a route between regions, if no few members account for what it lacks | its owners' time | Neither region is the root of a stripe. If no region reaches all, the fewest members are **muted**: they only receive. | 15 s, doubling to 120. If its heartbeats fail too, at once and for as long as they do. |
    | an owner that stands still, or holds up its own cell | 0.85 s and the step's period | It loses its stripes, and still counts. | 30 s, doubling to 240 |
    | an owner whose full uplink cannot carry its share | 0.85 s | The same | |
    | an owner that is late only on far edges that move | four times as long | The same | |
    | anybody else | the deadline | The step goes without it. | At its second miss it is named, and rests. |
 
-4. **Remedies cannot feed on each other.** Each unseating makes the next wait 1.5 times as long, for 30 s. At most a fifth of a region stays unseated. No link counts as more than three usual ones, and rates call for a new deal only if an owner is pressed.
+4. **Remedies cannot feed on each other.** Each unseating makes the next wait 1.5 times as long, for 30 s. At most a fifth of a region stays unseated. No link counts as more than twice its region's usual one, and rates call for a new deal only if an owner is pressed.
 5. **The trainers set the deadline.** Under streaming it is a fifth of the overlap less the present lag, and at least the step's period, since a member that needs no longer adds no lag. `Replica` and the core API wait at least 1.5 s, as long as the others took, and a quarter of the step. A slow *trainer* is no holdout.
 6. **A backlog is repaid without the burdens.** Once nothing is spare, a member is unseated, and then rests, if the step has waited for it and either its link is nearly full or it alone has caused a sixth of the last 10 s.
 
@@ -78,16 +78,52 @@ It has no screening, no cost of computing, and its black hole passes large contr
 
 ## Figures
 
-**Simulated.** Each fault stays for a minute, among 24 workers on 10 Gbit/s in four regions, with syncs of 36 MB and an overlap of 33 steps. Each figure is of one seed: before, at 485f73b7; now.
+**Simulated.** Each fault stays for a minute, among 24 workers on 10 Gbit/s in four regions, with syncs of 36 MB and an overlap of 33 steps. Each cell has one seed of the old sums, at 485f73b7, and then one of these. Rows with a star ran the old sums on a slightly harsher model of cold edges.
 
 | fault | sound workers train | their offers count | the others' | highest lag | U between regions |
 | --- | --- | --- | --- | --- | --- |
-| none | 100%; 100% | 100%; 100% | | 2; 2 | 6.0; 6.0 |
-| a black hole out of a region | **28%**; 100% | **6%**; 100% | 0%; 1% | **34**; 9 | **140**; 5.1 |
-| a black hole into one | **23%**; 100% | 100%; 100% | ; 1% | **34**; 9 | **80**; 4.1 |
-| four links at 1 Gbit/s, then a death | 100%; 100% | 100%; 100% | 100%; 65% | 20; 10 | 6.4; 6.1 |
-| links of 1 to 25 Gbit/s, then a death | 97%; 100% | 100%; 100% | 100%; 100% | **34**; 10 | 7.0; 6.1 |
-| a cut between two regions | 100%; 100% | 100%; 100% | | 14; 5 | **26**; 6.0 |
+| none* | 100%; 100% | 100%; 100% | | 2; 2 | 6.0; 6.0 |
+| one worker cannot reach one region | 100%; 100% | 100%; 100% | 100%; 100% | 9; 10 | 6.1; 6.1 |
+| a black hole out of a region* | **28%**; 100% | **6%**; 100% | 0%; 0% | **34**; 10 | **140**; 5.1 |
+| a black hole into one* | **23%**; 100% | 100%; 100% | ; 1% | **34**; 17 | **80**; 4.0 |
+| stop and go | **84%**; 100% | 100%; 100% | 100%; 11% | **34**; 18 | 6.4; 6.1 |
+| an uplink of a third of the needed rate* | 100%; 100% | 100%; 100% | 0%; 20% | 14; 13 | 6.2; 6.0 |
+| four links at 1 Gbit/s, then a death | 100%; 100% | 100%; 100% | 100%; 95% | 16; 12 | 6.2; 6.1 |
+| links of 1 to 25 Gbit/s, then a death | 95%; 100% | 100%; 100% | 100%; 100% | **34**; 10 | 7.7; 6.0 |
+| `noisy`: a backlog, rates that wander, stalls | **73%**; 96% | 98.1%; 99.6% | | **34**; **34** | 12; 7.0 |
+| a cut between two regions | 100%; 100% | 100%; 100% | | 13; 8 | **26**; 6.0 |
+| the same with the leader in one* | 100%; 100% | 99.0%; 98.7% | | 11; 8 | **26**; 6.2 |
+| two cuts* | 100%; 100% | 100%; 100% | 0%; 0% | 11; 9 | **28**; 10 |
+| a lost region*; the leader's death* | 100%; 100% | 100%; 100% | | 5; 6 and 8; 7 | |
+| 2% loss on far links* | 100%; 100% | 100%; 100% | | 5; 5 | 6.1; 6.0 |
+
+- With five holders, the slow links and the death gave a lag of 14, and the slow members' offers counted 54% in 40 s. The black hole gave 11.
+- The row of loss is of 30 s. A model that stopped a stream for each stripe's repairs gave 86% and a lag of 34, which real TCP did not bear out.
+- A region that receives nothing keeps pulling the state again in the simulator, so at the end of that minute only its routes were named.
+- Among 160, 30 slow links and a death gave 100% and a lag of 14 in an earlier state, and among 48 a lag of 9 in a later one.
+- The leader's polls take 16 ms for a calm sync among 24, against 14 before. Among 200 they took 40 ms, the busiest other member's 14 and the median one's 3.6. **1,000 were not run,** and would need well over the 60 ms that were aimed at.
+
+**On real processes,** with slowed clocks on three shared cores. Each is of one run.
+
+| case | old sums | these |
+| --- | --- | --- |
+| 16 workers at a sixteenth of the size, two links fall to 1 Gbit/s, then a death: training lost; highest lag | | 2%; 14 |
+| 8 workers at an eighth of the size, 2% loss on far links: training lost; highest lag | 1%; 3 | 1%; **6** |
+
+The four programs that first reported these faults pass. They ran at once on three cores: the sound workers trained 91% beside the stop-and-go, 89% beside the cut and 98% beside the unreachable region, and kept their pace beside the thin uplink.
+
+**On 40 rented machines** in four regions, with syncs of 14 MB and links of 0.4 to 2.6 Gbit/s, where an owner needs 0.6. Each is of one run.
+
+| state | training |
+| --- | --- |
+| Before the remedies were made rare | 43% while 28 joined, and 40% for good |
+| After that: 39 join; calm | 93 to 95%; 94.6%, with 99.9% of the offers and nobody blamed |
+| ... a cut between two regions | 70 to 78% for 40 s. Seven of one region's ten had lost their stripes. |
+| ... seven links fall to 0.4 Gbit/s | 11 to 55% for 50 s. The first remedy came after 27 s. |
+
+Those two led to the last changes: a full link is timed by its mean over half a second, half of a region keeps equal shares, and failed heartbeats start a detour at once. On one machine the fallen links then lost their stripes after 1.6 s.
+
+Of 2,700 fresh seeds with stripes, four failed. One was a founder behind NAT that was made to rest, which is mended. Two passed on later code, and were not traced. In 41007339 a joiner is stopped where it could have been repaired, long after its last sum.
 
 ## What each change gave
 
@@ -107,6 +143,7 @@ Each is of one seed or run, on the state of its day.
 - **Lateness on any edge as evidence against an owner.** A new deal's far edges need over a second, so their owners were unseated, which made further cold edges. In one real trace a harmless deal at the 32nd sum began this, and one step took six plans.
 - **Lateness on far edges that are warm.** Large steps and busy cores make some late in every sum.
 - **The time that a member takes to receive** as its link's rate. One slow owner makes its whole cell look slow, and three sound members rested for it.
+- **The best sample of 50 ms as a full link's rate.** Acknowledgements come in bursts, so it was two or three times too high in the lab. That is probably why seven capped machines kept their stripes for 27 s.
 - **Timing a slow route while it is in flight.** The tail of any large sum looks like one. Among 160 it cut a sound region out in four waves. A moving route is now blamed only when its owners are overdue.
 - **A patience of 0.85 s for a step of any size, and bans of 120 s for up to half the group.** On 40 rented machines every step had two to four plans, until 25 members owned nothing and training was at 40%. Lateness of a second or two is noise there.
 - **Giving up on a contributor because it lacks a record,** in the middle of a step. It voided plans that would have ended.
@@ -168,4 +205,6 @@ A model that had not written the design reviewed its first state, and played its
 1. **The weakest owner sets a sum's time.** Where rates wander, one of many owners is always at half its rate, and shares follow only at the cost of a cold deal. Shares that can move along edges that are open already would mend that. Seats of different cells would have to overlap.
 2. **A change of owners costs a second of cold edges,** and a new leader repeats the far hops of the sum that it finds under way.
 3. **A region that is slow as a whole** sets the pace, or is muted. Its members could offer to fewer syncs, as a thin uplink does.
-4. **Two cuts** need a bridge for descriptions, and a further hop for stripes.
+4. **Far hops are no longer overlapped** with the step before, which probably explains the higher lag under loss.
+5. **The leader walks the group** in most of its polls.
+6. **Two cuts** need a bridge for descriptions, and a further hop for stripes.

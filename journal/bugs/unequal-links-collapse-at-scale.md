@@ -9,8 +9,8 @@ Subject: Views. Rank 3. Open.
 **What is fixed.** About eleven unpaced streams burst into each slow link, which then resent as much as it delivered. Members that were too slow were also found one at a time.
 Now [an uplink that overflows is paced](../full-links.md), and one plan leaves out all such members. Pacing every stream, in 49d96c2c, had hurt equal links.
 
-**What remains.** In one run on 160 machines with 30 slow links, training was at 56 to 88% for 80 s, and then returned to 97%. Those 80 s were not traced. In the simulator, the leader takes
-a sound member at 1 Gbit/s for clogged after the first restart, and the next steps are planned twice each. The simulator overstates a restart, so the real cause may differ.
+**What remains.** With the old sums, 30 slow links among 160 machines held training at 56 to 88% for 80 s. [The new sums](../deadlines.md#figures) lose nothing to this in the simulator, or on one machine.
+But on 40 machines an earlier state of them took 27 s to notice seven capped links, and trained 11 to 55% for 50 s. The timing of links was mended after that run.
 
 **Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue.
-`tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows a simulated gap of 11.5 s from the same trigger, and not the 80 s.
+`tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows one long sum from the same trigger, and not the minute.
