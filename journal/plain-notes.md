@@ -29,14 +29,17 @@ What is lent and what is open come from array operations on all spans. Used span
 
 ## The result
 
-These are CPU times from `python benchmarks/group/sampler.py 160 1000`, with and without `--sources 100`, in one run on an idle core of a busy machine. Each is the median, with the worst sync in brackets. "Before" is 1d93c143.
+These are CPU times in milliseconds from `python benchmarks/group/sampler.py 160 1000`, with and without `--sources 100`, on idle cores of a busy machine. Each is a run's median, with the worst sync of all runs in brackets.
+Among 1,000 the two versions ran alternately, three times each, and among 160 once. "Before" is 1d93c143.
 
 | workers | sources | a sync: before | now | the sampler: before | now | after a quarter die: before | now |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 160 | 1 | 6.9 (8.5) | 2.8 (3.6) | 2.4 | 1.2 | 7.8 (11) | 3.3 (6.3) |
 | 160 | 100 | 9.8 (11) | 3.2 (3.6) | 5.4 | 1.6 | 11 (13) | 4.1 (7.6) |
-| 1,000 | 1 | 42 (77) | 16 (28) | 15 | 7.2 | 59 (109) | 19 (49) |
-| 1,000 | 100 | 67 (74) | 17 (19) | 39 | 8.5 | 88 (117) | 21 (56) |
+| 1,000 | 1 | 42 to 45 (104) | 13.9 to 15.9 (23) | 15 to 16 | 6.0 to 7.3 (12) | 53 to 62 (117) | 17 to 18 (45) |
+| 1,000 | 100 | 66 to 70 (98) | 15.5 to 18.1 (24) | 38 to 41 | 8.0 to 9.1 (13) | 81 to 88 (133) | 20 to 25 (71) |
+
+So the sampler meets its aim in a usual sync, and the whole sync is at its aim with one source and just over it with a mixture. Of 16.5 ms with the mixture, decoding took 3.8 with the collections that it sets off, screening 3.3, dealing 6.5 and encoding the state 1.7.
 
 ## Checks
 
@@ -44,4 +47,4 @@ These are CPU times from `python benchmarks/group/sampler.py 160 1000`, with and
 
 ## What is left
 
-After a quarter of the workers die, thousands of suspect spans wait in the quarantine, which is still parsed, screened and written whole in each sync. For about a round, a sync then takes up to three times as long.
+After a quarter of the workers die, thousands of suspect spans wait in the quarantine, which is still parsed, screened and written whole in each sync. For about a round, a sync then takes up to four times as long. A restore that drops a source takes 9 s among 1,000 workers, since it looks into each unused batch.
