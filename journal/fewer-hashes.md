@@ -32,6 +32,17 @@ An earlier trial also dropped the joiner's look before an update. That was not k
 The seal is now taken while the group votes on the admission, if witnesses have vouched for the state and it rests on more than one member's word. In a trial that alone asked 20 ms sooner.
 Both changes were played on 450 fresh seeds of the simulator. Every promise held, and the judge needed no new excuse.
 
+These are ten joins of 300 MB with churn on stock hosts, on 32 cores (`lab generate --churn=0.8 --wave-ms 2100 --seed 74102`). 7fa002b4 also has a new puller, so they do not show these changes alone.
+
+| ms | aim for the p95 | median; slowest |
+| --- | --- | --- |
+| 87b1b0e9 | | 623; 946 |
+| 7fa002b4 | 600 | 672; **1,537** |
+| 7fa002b4 with `prepare` | 400 | 403; **532** |
+
+The time from the last byte to the end was 176 ms before and 175 after, so the saving was lost among the waits for updates and for the vote. The slowest join had its last byte at 1,428 ms, for a reason that was not traced.
+In two more pairs the host was starved, and the unprepared joins of 7fa002b4 were the slower ones there too.
+
 ## Very many arrays
 
 A join of 200,000 arrays of 64 bytes spent 3 of its 3.2 to 3.9 s on Python for each array. These are the shares of one profile before and one after, on busy cores.

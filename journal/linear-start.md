@@ -14,6 +14,7 @@
 
 A joiner that has been passed on asks one member at a time, with a growing and random wait between them. Otherwise all would dial all.
 Repairs and checkpoints take no seat, and never wait for one.
+With only one or two seats, 500 simulated runs kept every promise, but for three joins that waited their turn for over 2 s.
 
 ## Waiting
 
