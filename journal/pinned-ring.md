@@ -50,8 +50,9 @@ with Llama's 291 tensors made small. Plain FSDP2 clips, steps and loads. Each ce
 
 The norm is [taken once](placements.md). Work that concerns only a rank's own state is now an order,
 which nobody answers: the optimizer's step, clearing the gradients, winding the schedule, the
-sampler's state, the buffers and the merge. Five waits are left: the two calls, the norm, the copy and
-the batch.
+sampler's state and the buffers. After those runs the merge became one too, and the ranks' reader got
+a lasting poll. Their gain was not timed on quiet cores. Five waits are left: the two calls, the norm,
+the copy and the batch. The aim of 1.1 times plain FSDP2's time is missed, at about 1.45.
 
 ## What stands in the way of 2%
 
