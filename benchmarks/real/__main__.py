@@ -33,7 +33,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.serve.pool import STOCKING_BUDGET
 
 Json = dict[str, Any]
-SETTLE_S = 1.5
+SETTLE_S, PACKING_S_PER_BILLION = 1.5, 4
 LAST_STEPS = 3
 
 
@@ -84,6 +84,7 @@ class Group:
 
     def __init__(self, site: Site, options: argparse.Namespace, folder: Path) -> None:
         hosts = [*site.donors, site.joiner]
+        self._settle_s = SETTLE_S + PACKING_S_PER_BILLION * options.billions * options.packed
         credentials, self.donors = throwaway_run(folder, hosts), []
         cores, own = sorted(os.sched_getaffinity(0)), options.joiner_cores
         for index, host in enumerate(hosts):
@@ -128,7 +129,7 @@ class Group:
         for donor in self.donors:
             donor.hear()  # It is a member.
             donor.hear()  # Its work has counted.
-        time.sleep(SETTLE_S)
+        time.sleep(self._settle_s)
         began_s, cpu_s = time.monotonic(), self.donors_cpu_s()
         time.sleep(quiet_s)
         self._quiet = began_s, time.monotonic()
