@@ -62,3 +62,44 @@ These are the first 12 joiners of `pile-up` on seven donors, with clocks slowed 
 | core-seconds in all | 57.9, 62.1 | 54.1, 58.1 | 51.1 |
 | a joiner's streams at its end | 148, 166 | 160, 140 | 68 |
 | news that a joiner gets | 421, 496 | 471, 417 | 342 |
+
+## On 32 quiet cores
+
+The two commits ran in turn on one virtual machine with AMD EPYC cores and stock hosts. The first run of 485f73b7 is left out, since its host was starved.
+Much else changed between them, so the gain is not this entry's alone. Core-seconds are the workers', with the lab's own trainer and without its links.
+
+| | target | 485f73b7 | 390ff963 |
+| --- | --- | --- | --- |
+| `pile-up`, 25 joiners: last join, s | 2.5 | 5.9, 5.7 | **5.7, 5.1, 4.1** |
+| ... longest step, s | 0.6 | 1.8, 2.0 | **2.1, 2.3, 2.7** |
+| ... core-seconds for a join | 2 | 5.7, 5.5 | **5.3, 4.9, 4.0** |
+| `lost-region`: last join over its bound | 1.2 | 2.3, 2.2 | **2.2, 2.1, 2.0** |
+| ... bytes on the uplink, over the state's size | about 0.9 | 1.36, 1.27 | **1.23, 1.06, 1.01** |
+| ... core-seconds for a join | | 4.8, 4.5 | 4.1, 3.9, 3.8 |
+
+One crossing is 0.70 of the state, since it is packed, and the updates add about 0.15. **Every target is missed, and the longest step of `pile-up` got worse.** Why it did was not traced.
+
+Single joins are no slower. Over 24 generated joins of 300 MB with churn, the mean was 561 ms just before the change to events, 556 just after it, and 548 at 390ff963.
+
+## What stands in the way
+
+Both crowds keep all 32 cores busy from the first join to the last, so their time is their core-seconds over 32. A join in 2.5 s allows 3.2 core-seconds, of which the lab's links take 1.1 to 1.5.
+The profile is flat. These are the shares for 16 joiners of `lost-region`, with slowed clocks, before the last three of the four changes above.
+
+| cause | share |
+| --- | --- |
+| the lab's links and trainer | 22% |
+| the group's protocol, links and loops, mostly for the updates that joiners pass on | 29% |
+| the pull's turns and tasks | 16% |
+| the streams: bytes, handshakes, waking and page faults | 18% |
+| serving, in Python | 8% |
+| the sidecars' start, and the rest | 7% |
+
+No part of the per-shard work was moved to native code. The turns' cost follows the number of peers and of their messages, and no one function had over 2%.
+
+Two changes are left that could each gain a tenth or more, by this profile:
+
+- **A sparse swarm.** Every joiner links to every near one, for parts and again for updates. With six peers each, the messages would fall fourfold, but claims would have to be relayed.
+- **Telling of a crowd in the handshake's first flight.** In `lost-region` each joiner still dials about 490 connections, most of them streams that the donors refuse, and the first step is pinned only after a second.
+
+Neither matters for a state of 27 GB, where these costs are fixed and the links are the limit.

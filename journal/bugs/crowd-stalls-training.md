@@ -10,7 +10,7 @@ with slowed clocks, one step near a crowd's start still took 0.7 to 1.2 s.
 
 **Tried.** [Six changes](../crowd-costs.md#where-the-time-goes) that save CPU gained about a fifth together.
 
-**Now.** In three runs on 32 cores, `pile-up` has a p95 of 7.0 to 7.3 s, and training loses 3.8 to 5.0 s. The 25 of `lost-region` take 6.1 to 6.9 s, and cost 3.8 to 4.8 s.
+**Now.** [The benchmarks](../../docs/benchmarks.md#joins-of-300-mb) have the figures, and [a profile](../event-driven-pull.md#what-stands-in-the-way) has the causes.
 In one run 40 all joined, in 13.4 s, and cost 11.3 s. Earlier, on a busy host, none of 40 had joined when the run ended after 18 s.
 On 160 separate machines, 40 joiners behind one link cost no training.
 
