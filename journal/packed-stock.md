@@ -23,10 +23,15 @@ The simulator's donors have no stock. `tests/transfer/test_stock.py` plays these
 
 ## Its gain
 
-One run each of `python -m benchmarks.real --billions 0.4 --start imported --model shapes`, on loopback and three busy cores:
+Each figure is one run of `python -m benchmarks.real --start imported --model shapes`, without and then with `--packed`, on the shared cores of a busy machine.
 
-| | without | `--packed` |
-| --- | --- | --- |
-| the donor's core-seconds for a GB | 0.79 | 0.36 |
-| `join`, s | 1.39 | 0.76 |
-| peak memory over state and model | 1.26 | 1.78 |
+| | 0.4B, loopback, 3 cores | 0.6B, loopback, 11 cores | 0.35B, `dense`, 11 cores |
+| --- | --- | --- | --- |
+| the donors' core-seconds for a GB | 0.79, 0.36 | 0.77, 0.39 | 1.58, 1.13 |
+| `join`, s | 1.39, 0.76 | 0.52, 0.34 | 0.88, 0.86 |
+| ... over plain TCP | | 2.4, 1.6 | 0.89, 0.86 |
+| training lost by a donor, s | 0.05, 0.02 | 0.01, 0.01 | 0.02, 0.02 |
+| peak memory over state and model | 1.26, 1.78 | 1.19, 1.72 | 1.30, 1.82 |
+
+The targets over plain TCP are 1.2 on loopback and 0.75 on `dense`, and both are missed at these sizes. About 0.1 s of each join is fixed, which is a third of the loopback one.
+With a stock the joiner is the limit, at 0.83 core-seconds for a GB. Larger states and links of 25 Gbps have not been timed.
