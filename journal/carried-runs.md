@@ -39,5 +39,7 @@ It also looks after a refusal. An independent test, by a model, had found that a
 goes on out of reach. The judge is the same: one live run at a time, never from an earlier step unasked, and a start with no person whenever most holders have yet to vote.
 It notices if one vote is made enough, or if a restart may use the votes again.
 
+100 seeds were played without crashes, 100 with crashes at random writes, and 70 with a closed list. [A run of 40 real workers](fleets.md#a-recorded-run) went through one upgrade.
+
 The stories changed the design twice. The only elector of two holders had lost its copy while the other had one, so every holder now offers its copy.
 And a holder gave up after `founder_wait_s` and was restarted in the middle of a fetch. One that has a copy now waits for as long as the vote is open.

@@ -60,5 +60,27 @@ This was run once against a build of that commit, under an authority and a lab t
 
 300 workers of new names joined, paused, left and died in the simulator beside three stable members, for each of three kinds of sum. Every object of the
 three was then searched for the names of the departed. The most that any held was 51, all in lists with fixed limits, such as the 32 outcasts and the recent departures.
-By reading, the sampler and the screening drop a name when it departs, and no metric has a label for one. Only one table grew: a sidecar remembered
-for good who had shown it the current list of revocations, and sent those names in each answer. It now forgets them after ten minutes.
+No metric has a label for a departed worker. Two tables did grow:
+
+- A sidecar remembered for good who had shown it the current list of revocations, and sent those names in each answer. It now forgets them after ten minutes.
+- The sampler, and so every checkpoint, kept the members of each earlier run, since no update says that those have departed. Reading the code had missed that. Streaming's seeded stories showed
+  it once every worker had a new name: after 9,395 instances and many restores, the state held 341 departed names. It now holds 20 at most in the same story.
+
+No single run had 100,000 instances. The four longest stories had 22,602 together.
+
+## A recorded run
+
+Real streaming workers ran on one host over loopback, on 11 busy cores, with 12 stages of a tiny model, steps of 1 s and one host name for all neighbors. Three stable holders and an observer ran beside them.
+Each recorded its batches and every update, and each sum was decoded into the samples that it held. It was run once at this size, and once with 8 workers.
+
+| what happened | result |
+| --- | --- |
+| 40 workers started from one secret. | All trained after 3.6 s. They were forked from a process that had imported PyTorch. |
+| 74 were killed or stopped, and replaced, in 80 s. Some went ten at once. | All trained 2.8 s after the last. |
+| A handover, after which all were replaced by a build with another protocol version and other `inner_steps`. | The next run began at the old one's last step. All 40 trained 27 s after the command began, of which 10 s was the wait before a joiner looks for holders. |
+| 37 more were replaced. | All trained 4.0 s after the last. |
+| One instance was revoked, and then the pool. | They ended within 0.6 s and 1.0 s of the command's end. A new instance was refused, and a second pool trained on. |
+
+The judge found one update and one state for each of the 105 steps on all who applied it, and no sample twice in any stage. It found that each of 77 checkpoints, and of the observer's 77 readings, was a real
+step's. The only errors were those of the revoked and the handed over. No epoch ended, so the run does not show that no sample is lost. Other recorded runs, by a model that had not written the code, made 16 such
+handovers under faults and tried 70 forbidden orders, and broke no rule.

@@ -224,6 +224,7 @@ class Health:
             since = record.since if missing or record.lost else 0
             judged.append(span.with_record(replace(record, missing=tuple(missing), since=since)))
         self._forget(departed, died)
+        self._forget_earlier_runs(update)
         return judged
 
     def _with_death(
@@ -240,6 +241,13 @@ class Health:
             since=step,
             overruns=0,
         )
+
+    def _forget_earlier_runs(self, update: Update) -> None:
+        """No update says that their members have departed, and a pool's names never come back."""
+        if max(len(self.proven), len(self.failing)) > update.size:
+            ranked = {*update.contributors, *update.nonfinite, *update.absent}
+            self.failing = {name: at for name, at in self.failing.items() if name in ranked}
+            self.proven &= ranked
 
     def _forget(self, departed: set[str], died: Sequence[str]) -> None:
         if departed:
