@@ -66,3 +66,15 @@ def test_each_kind_is_told_what_it_may_not_do_before_it_does_anything(site):
             enter({"w": np.zeros(1)}, id, config)
     assert "the observer oslo/eye" in site.run("cert", "show", "eye").stdout
     assert site.members("a") == ["oslo/a"] and not site.status("a")["revoked"]
+
+
+def test_a_pool_is_renewed_with_a_new_key_under_a_running_instance(site):
+    site.issue("oslo/a")
+    issue(site, "spot", "--pool", "--days=1")
+    site.start("spot")
+    first = site.status("spot")
+    assert not site.run("cert", "issue", "spot", "new", "--authority=oslo", "--pool").exit_code
+    shutil.copytree(site.folder / "new", site.folder / "spot", dirs_exist_ok=True)
+    eventually(lambda: site.status("spot")["expires_at_s"] > first["expires_at_s"] + 86400)
+    site.start("a", via="spot")
+    assert {*site.members("a")} == {first["name"], "oslo/a"}
