@@ -34,4 +34,5 @@ Each figure is one run of `python -m benchmarks.real --start imported --model sh
 | peak memory over state and model | 1.26, 1.78 | 1.19, 1.72 | 1.30, 1.82 |
 
 The targets over plain TCP are 1.2 on loopback and 0.75 on `dense`, and both are missed at these sizes. About 0.1 s of each join is fixed, which is a third of the loopback one.
-With a stock the joiner is the limit, at 0.83 core-seconds for a GB. Larger states and links of 25 Gbps have not been timed.
+With a stock the joiner is the limit, at 0.83 core-seconds for a GB. A second pair on loopback took 0.55 and 0.37 s.
+On the 25 Gbps of `full`, 0.4B took 1.53 times as long as plain TCP, and 1.40 times with a stock, against a target of 0.85. Larger states have not been timed.
