@@ -73,7 +73,7 @@ def test_a_pool_is_renewed_with_a_new_key_under_a_running_instance(site):
     issue(site, "spot", "--pool", "--days=1")
     site.start("spot")
     first = site.status("spot")
-    assert not site.run("cert", "issue", "spot", "new", "--authority=oslo", "--pool").exit_code
+    assert not site.run("cert", "issue", "oslo/spot", "new", "--authority=oslo", "--pool").exit_code
     shutil.copytree(site.folder / "new", site.folder / "spot", dirs_exist_ok=True)
     eventually(lambda: site.status("spot")["expires_at_s"] > first["expires_at_s"] + 86400)
     site.start("a", via="spot")
