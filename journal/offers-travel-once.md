@@ -58,6 +58,15 @@ All figures are of single runs or seeds. Those of real processes are from three 
 | Rows are added by the syncs' vector code | One core adds 36 MB, in cells of 2, 7 and 16 | 47, 20, 14 ms | 22, 9.5, 7.8 ms |
 | BBR starts anew when its rate has collapsed | 10 calm workers, at a sixteenth of the size | highest lag 13 and 19 | 4 |
 
+**With no fault, it is level with the early sum, and no faster.** Six workers on links of 25, 10, 6.3, 4, 1.6 and 1 Gbit/s ran with syncs of 36 MB, on eleven shared cores with clocks slowed twice. The two designs took turns, for 14 s each after a start of 7 s, whose backlog sets the highest lag.
+
+| | time in `commit` | highest lag | lag at the end | offers counted |
+| --- | --- | --- | --- | --- |
+| The early sum | 0.5, 0.7, 0.6% | 8, 15, 8 | 3, 7, 3 | all |
+| Deposits | 0.6, 0.6, 0.5% | 14, 7, 10 | 2, 3, 4 | 93%, all, all |
+
+This was not timed on quiet cores. Nor were short steps with a small overlap between far regions, where two sums in flight hid more of the round trips than one can.
+
 ## What a sync costs
 
 Core-milliseconds for each sync of 36 MB, among six workers in two regions on three busy cores, with clocks slowed four times (`torch_links.py --workers 6 --gbps 10 10 10 10 10 1`). The kernel's share includes some of the lab's forwarding.
@@ -83,7 +92,7 @@ On simulated machines whose rates wander by two times, and that stall now and th
 ## What failed on the way
 
 - **Rates from whatever was sent.** A deposit that left beside a total showed twice the rate of one that left alone. Calm groups then dealt their shares anew, and each deal cost a second on cold edges. Every link that sends an offer within one sample now counts as alike.
-- **One far edge crawled for seconds, in a calm group.** `ss` showed a timeout, and then a pacing rate of 91 kbit/s on a stream that had carried 24 Mbit/s. BBR keeps its rate for ten round trips, and ignores samples while the sender is idle. So the lone packet after a timeout became the rate.
+- **One far edge crawled for seconds, in a calm group.** `ss` showed a timeout, and then a pacing rate of 91 kbit/s on a stream that had carried 24 Mbit/s. The likely cause is that BBR keeps its rate for ten round trips and ignores an idle sender's samples, so that the lone packet after a timeout became the rate. The restart has no test.
 - **Steps that were too long.** A step had at least three quarters of the last one's syncs, to spare fresh memory. After a fault it then waited with idle links for its last sync, and the lag stayed at 7 to 11 for 15 s. The floor has gone, and shared memory of other sizes is kept for a while instead.
 - **Holding an owner's later deposits back until its sum has ended,** so that they would fill the pause between two sums. On the wandering machines, with rarer remedies, training fell from 96 and 98% to 92 and 95%. A window of two offers was worse than one of ten, too.
 - **A thin uplink that went by its last offer.** One quick sample made every later offer too late, so that none gave another sample. An offer that is too late now lengthens the estimate.
