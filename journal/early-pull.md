@@ -39,6 +39,9 @@ copy's. Frozen weights, and a state on a GPU, are copied one tensor at a time, a
 the copy's root. The stand-in's `apply` proves nothing of the program's. If the pull is still under way, the caller's thread goes on with it,
 and writes each part of the model as it lands.
 
+**The admission comes before the model.** If the pull has ended, the worker is admitted first. Its sync thread then asks for the rank and the
+lease while the model is written. A part that syncs meanwhile counts as missed, and so is written again before the first step goes into it.
+
 The prototype built the adapter on the copy's arrays in its constructor. Then `found`, `restore` and a second adapter would all have met a
 state that another thread was writing.
 
@@ -50,3 +53,66 @@ maps none. The mapping replaces a zero by a zero atomically, and so goes on whil
 
 **One process prepares for a worker.** `prepare` does nothing where `LOCAL_RANK` is above 0. Otherwise the first to bind an abstract socket prepares.
 The early sidecar listens on the worker's port, so it gives way to any other process that starts that worker, such as a launcher's child.
+
+## Figures
+
+Seconds from the process's start, by `python -m benchmarks.real --joiner-cores 16`, on 32 quiet cores of an AMD EPYC virtual machine. The model is a Hugging
+Face Llama on `meta`. [The manual](../docs/benchmarks.md#from-the-processs-start) has the latest series. An asterisk marks a run in which the host took cores away.
+
+| 0.85B, in turn | membership | counted work | roofline |
+| --- | --- | --- | --- |
+| `slow`, with the old `prepare` (230a7448) | 10.6, 10.9, 10.2* | 11.9, 12.3, 11.7* | 5.1 |
+| `slow`, with the early pull | 6.8, 7.1, 6.7* | 8.5, 8.6, 8.4* | 5.1, 5.3, 5.1 |
+| `dense`, with the old `prepare` | 6.3 | 7.8 | 4.4 |
+| `dense`, with the early pull | 5.4 | 6.9 | 4.2 |
+
+| when each phase ended | 0.85B, `slow` | 0.85B, `dense` | 6.7B, loopback | 3B, untouched memory |
+| --- | --- | --- | --- | --- |
+| the first step is agreed | 0.94 | 0.98 | 1.00 | 1.82 |
+| `import torch` | 2.28 | 2.67 | 3.43 | 3.73 |
+| the last byte | 6.66 | 2.55 | 3.71 | 5.50 |
+| the model | 5.47 | 5.34 | 6.46 | 8.33 |
+| ... in a process that does not prepare | 4.12 | 4.30 | 4.43 | 5.46 |
+| the admission | 6.71 | 5.43 | 6.59 | 8.40 |
+| `join` returns | 6.72 | 5.52 | 7.03 | 8.62 |
+| the first batch | 7.07 | 5.70 | 7.06 | 8.76 |
+| the first commit | 7.40 | 6.04 | 7.48 | 9.12 |
+| its work counts | 8.14 | 6.80 | 7.84 | 9.38 |
+
+| each change by itself | before | after |
+| --- | --- | --- |
+| Admission first: from `join` to membership, 0.85B on busy cores | 0.3 to 0.4 | 0.05 |
+| One set of threads writes the model: from the admission until `join` returns, 6.7B | 0.88* | 0.31, 0.44 |
+| ... and 3B in float32 | 0.49 | 0.31 |
+
+A set of threads for each parameter took three times as long as one set for all, for the same bytes. The reserve's share of the gain was not timed apart.
+A LoRA of 3B copies its frozen weights in `join`, which took 0.52 s. Peak memory was 1.09 to 1.21 times the state and the model, as without an early pull.
+Eight ranks took 1.54 times, which includes their eight interpreters.
+
+## What stands in the way
+
+- **The imports are 0.8 to 2 s slower beside the pull,** and 2 to 3 s in untouched memory. It is hardly the interpreter's lock. In one profile on busy cores,
+  the pull's two Python threads ran for 0.26 s until the last byte, and the main thread blocked only 324 times. But that thread waited 1.0 s for a core, and ran
+  for 5.3 s where the whole start otherwise takes 4.3. So we take it to be the cores, caches and fresh pages that it shares with the streams. A fast pull could be
+  slowed to end with the imports, but nothing says when those will end.
+- **The pull begins after a second.** `import swarmfill` takes 0.45 s. Loading PyTorch's library then holds the interpreter's lock for 0.27 s, just as the first dials go out.
+  The handshakes and two descriptions take the rest. Dialling before the rest of the package is imported could save about 0.3 s, and was not built.
+- **The pull takes 0.6 s more than the packed bound** on `slow`, where it shares the links with the updates and begins with TCP's slow start.
+- **A lease comes only with a step of the group,** which took 0.03 to 0.35 s after `join` returned. The first step takes 0.35 s more. On far links its offer then took 0.75 s
+  to be applied, against 0.3 on loopback. An early copy cannot be lent batches, since it must leave no trace. The admission and the rank are still two requests.
+- **With several ranks, rank 0 hands each part over through one window,** which took 0.9 s for 3B.
+
+## What failed
+
+Each ran once or twice on `slow`, where membership otherwise came after 6.7 to 7.1 s. The host took cores away in all of these runs, so they show only that no large gain is there.
+
+| attempt | membership | verdict |
+| --- | --- | --- |
+| `prepare` waits up to 0.3 s for the first bytes | 6.5 | The pull ended 0.2 s sooner, and the imports 0.7 s later. It would cost every fast link. |
+| A switch interval of 0.5 ms | 8.3, and 8.5 with the wait | The pull was no faster. |
+| No garbage collection | 6.8 | The links set the pace here. Full collections take 0.6 s of the imports, so `deploy/train.py` suspends them. The library leaves the program's collector alone. |
+
+## Tests
+
+The simulator starts some joiners of guarded jobs early. Recorded loads on real processes killed the joiner or its sidecar, flipped a bit, or killed or cut off its donors at each
+stage from the first description to the admission, beside handovers, recoveries and a restore. Their judge found no violation.
