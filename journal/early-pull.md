@@ -81,7 +81,7 @@ Face Llama on `meta`. [The manual](../docs/benchmarks.md#from-the-processs-start
 
 | each change by itself | before | after |
 | --- | --- | --- |
-| Admission first: from `join` to membership, 0.85B on busy cores | 0.3 to 0.4 | 0.05 |
+| Admission first: from `join` to membership, 0.85B | 0.3 to 0.4, on busy cores | 0.05 |
 | One set of threads writes the model: from the admission until `join` returns, 6.7B | 0.88* | 0.31, 0.44 |
 | ... and 3B in float32 | 0.49 | 0.31 |
 
@@ -115,4 +115,4 @@ Each ran once or twice on `slow`, where membership otherwise came after 6.7 to 7
 ## Tests
 
 The simulator starts some joiners of guarded jobs early. Recorded loads on real processes killed the joiner or its sidecar, flipped a bit, or killed or cut off its donors at each
-stage from the first description to the admission, beside handovers, recoveries and a restore. Their judge found no violation.
+stage from the agreed step to the admission, beside handovers, recoveries and a restore. Their judge found no violation.
