@@ -73,7 +73,7 @@ revocations, and dialled the group's port twice. Those now wait until it is in, 
 
 In the second run the founder's sidecar was busy from 2 s to 26 s, half of it with handshakes. The last tenth were those that had lost their place in its queue, or had pulled again.
 Newcomers whose link to the leader was still queued took it for lost, and each dialled every voter. They now wait up to 8 s while their source vouches for the leader.
-All members also named the same seniors as witnesses, and each now begins its list after itself.
+All members also named the same seniors as witnesses, and each now begins its list after itself. Neither change has been run on 1,000 workers.
 
 Four starved hosts were last in most steps of the second run, whose small sums wait for everybody. That is the cause of the 87%.
 
