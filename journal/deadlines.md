@@ -107,8 +107,20 @@ It has no screening, no cost of computing, and its black hole passes large contr
 
 | case | old sums | these |
 | --- | --- | --- |
-| 16 workers at a sixteenth of the size, two links fall to 1 Gbit/s, then a death: training lost; highest lag | | 2%; 14 |
+| 16 workers at a sixteenth of the size. Two links fall to 1 Gbit/s, and a worker dies 20 s later: highest lag in each 10 s | 21, **33, 33**, 30 | 11, 11, 6, 3 |
+| ... time in `commit`. The new sums ran beside a test, on cores that were full most of the time, and had lost 20% before the fault. | 1, 8, **24**, 8% | 16, 7, 6, 3% |
+| ... the same on quieter cores, in an earlier state | | 2, 1, 1, 0%; lag 14 |
+| ... the slow members' offers | 100% | 56, 52, 86, 100% |
+| 12 workers, of which one stops and goes: highest lag in each 10 s; syncs in 20 s, of 50 | 18, 31; 9 | 9, 23; 41 |
 | 8 workers at an eighth of the size, 2% loss on far links: training lost; highest lag | 1%; 3 | 1%; **6** |
+
+**Healthy sums that trainers wait for,** among twelve members in four regions (`benchmarks/group/sums.py`), in turn on 32 quiet AMD EPYC cores. One run of 87b1b0e9 had a starved host, and is left out. **At 37 MB they are 9% slower,** which was not traced. `Replica` was not timed beside DDP.
+
+| update | 87b1b0e9, ms | now, ms |
+| --- | --- | --- |
+| 0.25 MB | 153, 156 | 154, 157, 158 |
+| 37 MB | 267, 269 | 300, 287, 295 |
+| 150 MB | 742, 775 | 846, 765, 785 |
 
 The four programs that first reported these faults pass. They ran at once on three cores: the sound workers trained 91% beside the stop-and-go, 89% beside the cut and 98% beside the unreachable region, and kept their pace beside the thin uplink.
 
@@ -122,6 +134,9 @@ The four programs that first reported these faults pass. They ran at once on thr
 | ... seven links fall to 0.4 Gbit/s | 11 to 55% for 50 s. The first remedy came after 27 s. |
 
 Those two led to the last changes: a full link is timed by its mean over half a second, half of a region keeps equal shares, and failed heartbeats start a detour at once. On one machine the fallen links then lost their stripes after 1.6 s.
+
+**On 160 such machines,** at 13832e6a, calm training rose from 9 to 86%. It was 55% with 30 links at 0.4 Gbit/s and a death, 66% through a cut, and 91% through a lost region. **The aim of 97% is not met.**
+Every step carried the most syncs that it may, and took 1.8 s of its 2, so nothing was spare for a fault. See [where the time goes](where-the-time-goes.md).
 
 Of 2,700 fresh seeds with stripes, four failed. One was a founder behind NAT that was made to rest, which is mended. Two passed on later code, and were not traced. In 41007339 a joiner is stopped where it could have been repaired, long after its last sum.
 
@@ -207,4 +222,5 @@ A model that had not written the design reviewed its first state, and played its
 3. **A region that is slow as a whole** sets the pace, or is muted. Its members could offer to fewer syncs, as a thin uplink does.
 4. **Far hops are no longer overlapped** with the step before, which probably explains the higher lag under loss.
 5. **The leader walks the group** in most of its polls.
-6. **Two cuts** need a bridge for descriptions, and a further hop for stripes.
+6. **A machine that stops and goes is found slowly,** at a lag of about 20, since each stop is shorter than any deadline.
+7. **Two cuts** need a bridge for descriptions, and a further hop for stripes.

@@ -16,6 +16,6 @@ Subject: Group. Rank 3. Fixed.
 **Cause.** Heartbeats passed, so nobody was evicted. The leader looked for a single member at the end of every clogged stream, or for a link that it had timed as slow, and no link was blamed for
 an update under 256 KiB that took under a second. These faults fit neither test. What ended one stalled sum was forgotten at the next step.
 
-**Fix.** [Deadlines with a memory](../deadlines.md). A machine that stops and goes is named only if it misses them. With the default overlap it seldom does, and costs nobody any training.
+**Fix.** [Deadlines with a memory](../deadlines.md). A machine that stops and goes is named once the syncs have fallen behind because of it, which may take them to a lag of about 20.
 
 **Tests.** `tests/lab/simulator/test_deadlines.py` has all four faults, among one to ten regions and behind NAT.

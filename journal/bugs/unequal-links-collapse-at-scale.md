@@ -10,7 +10,7 @@ Subject: Views. Rank 3. Open.
 Now [an uplink that overflows is paced](../full-links.md), and one plan leaves out all such members. Pacing every stream, in 49d96c2c, had hurt equal links.
 
 **What remains.** With the old sums, 30 slow links among 160 machines held training at 56 to 88% for 80 s. [The new sums](../deadlines.md#figures) lose nothing to this in the simulator, or on one machine.
-But on 40 machines an earlier state of them took 27 s to notice seven capped links, and trained 11 to 55% for 50 s. The timing of links was mended after that run.
+But on 40 machines an earlier state of them took 27 s to notice seven capped links, and trained 11 to 55% for 50 s. With the timing of links mended, 160 machines trained 55% through 30 capped links and a death, with a pause of 15 s at first.
 
 **Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue.
 `tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows one long sum from the same trigger, and not the minute.
