@@ -52,7 +52,8 @@ The norm is [taken once](placements.md). Work that concerns only a rank's own st
 which nobody answers: the optimizer's step, clearing the gradients, winding the schedule, the
 sampler's state and the buffers. After those runs the merge became one too, and the ranks' reader got
 a lasting poll. Their gain was not timed on quiet cores. Five waits are left: the two calls, the norm,
-the copy and the batch. The aim of 1.1 times plain FSDP2's time is missed, at about 1.45.
+the copy and the batch. The aim of 1.1 times plain FSDP2's time is missed: the quiet runs gave about
+1.45. Six later runs with two ranks, on three cores of a busy host, gave 0.98 to 2.08, with a median of 1.18.
 
 ## What stands in the way of 2%
 
