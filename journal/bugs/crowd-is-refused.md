@@ -15,4 +15,4 @@ A member hung up on its 257th connection without a word. A joiner gave up after 
 
 A swarm's size follows the state's. A member that has 64 newcomers says that it is busy, and names other members. A joiner waits for as long as
 a member says so, and for ten minutes for members that are silent. [The entry on starting](../linear-start.md) has the design and the figures.
-`tests/lab/simulator/test_busy_members.py` has the tests.
+`tests/lab/simulator/test_crowded_members.py` has the tests.

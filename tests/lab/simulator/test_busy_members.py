@@ -1,105 +1,94 @@
-"""A crowd spreads over the members, and nobody is refused because others came too."""
-
-from collections import Counter
+"""Trainers that are busy for a while cost the run neither its votes nor its steps."""
 
 import pytest
 
-from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.model import Host
-from swarmfill.transfer.serve.server import ShardServer
-from tests.lab.simulator.staging import group, listen, take_steps
-from tests.lab.simulator.swarms import PARTS
-
-SEATS = 2
-
-
-@pytest.fixture
-def served(monkeypatch):
-    """The most newcomers that each server has had at once."""
-    most, open_session = Counter(), ShardServer.open
-
-    def counted(server, session, now):
-        open_session(server, session, now)
-        first_pulls = (each for each in server.sessions if not each.request.run)
-        most[server] = max(most[server], sum(not each.request.waits for each in first_pulls))
-
-    monkeypatch.setattr("swarmfill.transfer.serve.server.SEATS", SEATS)
-    monkeypatch.setattr(ShardServer, "open", counted)
-    return most
+from tests.lab.simulator.staging import (
+    gaps_s,
+    group,
+    is_clean,
+    left_to_a_hung_heir,
+    listen,
+    next_step,
+    take_steps,
+    view,
+)
 
 
-def let_in(world, count, neighbors=("w0",)):
-    said = listen(world)
-    world.fault("a crowd", "comes")
-    joiners = [world.join(Host(f"j{n}", "ab"[n % 2]), neighbors) for n in range(count)]
-    world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")
-    assert not said("fails")
-    return joiners
+def most_busy(regions, idle, for_s):
+    take_steps(world := group(regions), 20)
+    next_step(world)
+    busy = [name for name in world.workers if name not in idle]
+    world.timeline.run(0.1)
+    for name in busy:
+        world.pause(name, for_s, trainer_only=True)
+    return world
 
 
-@pytest.mark.parametrize("discovery", [False, True])
-@pytest.mark.parametrize("parts", [(), PARTS[:8]], ids=["whole", "in parts"])
-def test_a_founder_passes_a_crowd_on_to_those_that_are_in(served, parts, discovery):
-    world = group("a", part_bytes=parts, discovery=discovery, source_bytes=1 << 30)
-    joiners = let_in(world, 16)
-    assert max(served.values()) == SEATS
-    assert sum("w0" not in each.pulls.pulled.bytes_by_source for each in joiners) >= 4
-
-
-def test_a_joiner_waits_for_as_long_as_the_pulls_ahead_of_it_take(served):
-    world = group("a", part_bytes=PARTS[:8], transfer_s=40.0, source_bytes=1 << 30)
-    assert let_in(world, SEATS + 1)[-1].life.pulls == 1 and max(served.values()) == SEATS
-
-
-@pytest.mark.parametrize(("sources", "most"), [(0, 3), (2, 5)])
-def test_a_small_state_is_not_worth_dialling_everybody(monkeypatch, sources, most):
-    world = group("ab" * 5, part_bytes=PARTS, source_bytes=int(sum(PARTS) / (sources + 0.5)))
-    take_steps(world, 4)
-    dialled, dial = Counter(), Line.__init__
-
-    def counted(line, world, joiner, *rest):
-        dialled[joiner] += 1
-        dial(line, world, joiner, *rest)
-
-    monkeypatch.setattr(Line, "__init__", counted)
-    let_in(world, 12)
-    assert max(dialled.values()) <= most
-
-
-def test_a_joiner_waits_for_members_that_are_cut_off_during_its_pull():
-    world = group("aaa", part_bytes=PARTS, transfer_s=2.0)
-    take_steps(world, 4)
-    said, joiner = listen(world), world.join(Host("new", "z"), ["w0"])
-    world.timeline.run(1)
-    world.cut(["new"], ["w0", "w1", "w2"])
-    world.timeline.run(90)
-    world.heal()
-    world.run_until(lambda: joiner.join_s or said("fails"), "it did not join")
-    assert not said("fails")
-
-
-@pytest.mark.parametrize("after_s", [-3, 0.5], ids=["before it comes", "during its pull"])
-def test_a_joiner_in_a_region_that_is_cut_off_waits_for_it_to_come_back(after_s):
-    world = group("aabbcc", part_bytes=PARTS[:8], transfer_s=1.0)
+@pytest.mark.parametrize("after_s", [5, 8, 20])
+@pytest.mark.parametrize(
+    ("regions", "idle"), [("aaa", ["w0"]), ("abc", ["w2"]), ("aaaaa", ["w0", "w3"])]
+)
+def test_a_busy_majority_survives_the_death_of_the_rest(regions, idle, after_s):
+    world = most_busy(regions, idle, after_s + 2)
+    world.timeline.run(after_s)
+    for name in idle:
+        world.kill(name)
     take_steps(world, 6)
-    said, sides = listen(world), (["w4", "w5", "new"], ["w0", "w1", "w2", "w3"])
-    world.timeline.later(3 + after_s, world.cut, *sides)
+    assert world.whole() and is_clean(world) and not view(world).formers
+
+
+@pytest.mark.parametrize("idle", ["w0", "w2"])
+def test_it_holds_no_step_up_meanwhile_and_is_dropped_in_the_end(idle):
+    world = most_busy("aaa", [idle], 60)
+    world.timeline.run(45)
+    assert max(gaps_s(world, 20)) < 5 and [*view(world).members] == [idle]
+    world.timeline.run(25)
+    assert world.whole()
+
+
+def test_it_has_its_say_in_the_state_again_once_it_trains():
+    world = most_busy("aaa", ["w0"], 15)
+    world.timeline.run(20)
+    assert world.whole() and not view(world).unproven
+
+
+def test_a_hung_heirs_steps_are_not_dropped_by_a_recovery():
+    world = left_to_a_hung_heir(after_s=15)
     world.timeline.run(3)
-    joiner = world.join(Host("new", "c"), ["w4", "w5"])
-    world.timeline.run(150)
-    world.heal()
-    world.run_until(lambda: joiner.join_s or said("fails"), "it did not join")
-    assert not said("fails")
+    step = view(world).step
+    assert "has yet to apply" in str(world.recover(world.live()))
+    joiner = world.join(Host("new"), ("w1",))
+    world.timeline.run(8)
+    assert joiner.step == step
 
 
-def test_a_joiner_whose_donors_have_died_silently_asks_its_other_neighbors():
-    """The last of them was no member when the pull began."""
-    world = group("aaa", part_bytes=PARTS, transfer_s=2.0)
-    take_steps(world, 4)
-    said, joiner = listen(world), world.join(Host("new", "z"), ["w0", "later"])
-    world.timeline.run(1)
-    world.cut(["new"], ["w0", "w1", "w2"])
-    world.timeline.run(30)
-    world.join(Host("later"))
-    world.timeline.run(30)
-    assert "later" in joiner.pulls.pulled.bytes_by_source and not said("fails")
+@pytest.mark.parametrize("first_steps", [0, 5])
+def test_a_standby_follows_a_second_recovery_unless_the_first_took_it_further(first_steps):
+    world = group("aaa")
+    spare = world.join(Host("spare"), ("w0", "w1", "w2"), standby=True)
+    take_steps(world, 20)
+    world.pause("w2", 25)
+    world.kill("w1")
+    world.timeline.run(12)
+    assert not world.recover([world.workers["w0"], spare], "w0")
+    world.timeline.run(0.15)
+    take_steps(world, first_steps)
+    world.leave("w0")
+    world.timeline.run(25)
+    assert spare.sidecar.status.stall_cause == "ended"
+    held = spare.sidecar.donor.held
+    assert not world.recover([world.workers["w2"]])
+    world.timeline.run(20)
+    assert spare.sidecar.donor.held == held if first_steps else spare.step >= view(world).step - 1
+
+
+def test_a_busy_majority_saves_its_states_if_the_rest_begin_to_differ_meanwhile(monkeypatch):
+    world, rescued = most_busy("aaaaa", ["w3", "w4"], 15), set()
+    monkeypatch.setattr(world.checker, "rescued", lambda worker: rescued.add(worker.name))
+    world.timeline.run(9)
+    for name in ("w3", "w4"):
+        world.workers[name].differs_at = view(world).step + 2
+    said = listen(world)
+    world.timeline.run(9)
+    assert rescued == {"w0", "w1", "w2"} and said("ran another program than")
