@@ -24,17 +24,21 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A learner's updates, from many members](learner-updates.md). A joiner fetches large updates in slices from several members, and is refused only if all its links together are too slow. **Partly replaced** by [payload-streams.md](payload-streams.md).
 - [Pulls from members that cannot be dialled](call-backs.md). A member behind NAT dials back to the worker that needs a repair, through a port on loopback.
 - [A checkpoint of a streaming run is kept by copy on write](copy-on-write.md). A donor copies a part only when a sync is about to overwrite it, so training goes on during a checkpoint.
+- [A pull that does not poll](event-driven-pull.md). The puller plans only when something has come or is late, which took it from 100 turns a second to under 20. Crowds are still bound by cores.
+- [Parts that are kept packed](packed-stock.md). A holder or donor with memory to spare keeps its parts packed, which halves what a join costs it.
 
 ### A joiner's start and admission
 
 - [A worker's life as a generator, and when a newcomer starts to count](a-workers-life.md). Joining, repairing and promotion are one pure sequence, and a newcomer's first `commit` waits for its rank.
-- [Starting before the model is built](prepare.md). `prepare` does the handshakes while the program loads, which saves two round trips.
+- [Starting before the model is built](prepare.md). `prepare` does the handshakes while the program loads, which saves two round trips. Continued in [early-pull.md](early-pull.md).
 - [Streams that `prepare` warms](warm-streams.md). Donors send zeros to open TCP's windows, which took the p95 of 300 MB joins from 802 to 479 ms.
 - [The sidecar's start](sidecar-start.md). It loads in three stages and dials first, which saved about 20 to 100 ms of a join.
 - [The round trips around a join's transfer](round-trips.md). A small join went from between 8 and 11 round trips to between 5 and 6.
 - [What a join costs after its last byte](after-the-last-byte.md). A lighter sidecar, repeated dials and one walk of the state took the median join from 590 to 383 ms.
 - [What a load keeps of the program's own objects](what-a-load-keeps.md). A load keeps the object at a path that `apply` never rebound, and the donor says which paths those are.
 - [A promotion keeps only what was set before `wait`](promotion-seeds.md). `promote` takes a function for later changes, so nothing is guessed from their timing.
+- [`prepare` pulls the state while the program imports](early-pull.md). The early worker stays a pulling joiner, so the group needed no new rule. On slow links a replacement is a member after 6.8 s, where it took 10.6.
+- [How seldom a state can be hashed](fewer-hashes.md). A joiner hashes less after its last byte, a member needs all three of its hashes, and a native walk takes 200,000 arrays in 1.4 s.
 
 ### Crowds
 
@@ -43,10 +47,11 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Planning in a crowd](crowded-pulls.md). A donor is ordered only its next 0.25 s, so the rest moves for free, and the median waste fell from about 20% to 5%. **Partly replaced** by [swarm.md](swarm.md).
 - [A crowd is a swarm](swarm.md). Near joiners announce what they fetch and share it, so the state crosses their common link once or twice. The aims for time were missed.
 - [What a crowd costs](crowd-costs.md). Six savings took the pile-up's p95 from about 8 s to 6.3, against an aim of 3.
+- [A start that is linear in the crowd](linear-start.md). A swarm's size follows the bytes, and a busy member passes newcomers on, so 1,000 real workers are in after 27 s.
 
 ### Where the time goes
 
-- [Where the main job's time goes](where-the-time-goes.md). On 160 uneven machines the pull was at its limit, while the trainers waited for the sums nine tenths of the time.
+- [Where the main job's time goes](where-the-time-goes.md). On 160 uneven machines the pull was at its limit and the sums were far from theirs. New sums took training from 9 to 86% of the time.
 - [Measuring what a join costs the group](lost-time.md). The cost is measured as the steps' time beyond the usual, shared among the joins under way.
 - [Why some joins were slow](slow-joins.md). Traces showed ten separate causes, most of them in the rate meter, the donors' limits and TCP.
 - [A join of 300 MB against its roofline](join-roofline.md). The links and their ramp allow a p95 of about 360 ms, and tuned hosts reached 500 to 540.
@@ -93,15 +98,18 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [One lost stream](lost-streams.md). The receiver asks again on the main stream, so a silently lost connection costs one or two seconds. **Partly replaced** by [payload-streams.md](payload-streams.md).
 - [Large payloads on the native streams](payload-streams.md). Every large payload travels beside its message on the native streams, and a second kind of stream was deleted.
 - [Only an uplink that overflows its queue is paced](full-links.md). A member paces its own sums only after its uplink overflows, which took the time lost in one case from over 60% to 2%.
+- [A donor's steps go before its blocks](steps-go-first.md). On a full uplink a donor sends no blocks while its sums have bytes to send, so 40 machines kept training through 28 joins.
+- [The links' handshakes are made in the native module](native-handshakes.md). A link fell from 7.2 to 1.9 ms, but over half of the old cost came from the host's preference for P-384.
 
 ### Sums
 
 - [Sums in stripes](sums-in-stripes.md). Members each add up a stripe of a large update, which took a sync of 400 MB from over 13 s to between 1.3 and 2.2. **Partly replaced** by [early-plans.md](early-plans.md) and [stripes-at-scale.md](stripes-at-scale.md).
 - [What a large sum waits for](early-plans.md). The leader plans as the round begins and proposes early, which took a sync of 9 MB among 135 machines from 704 to 315 ms.
 - [Stripes among 1,000 members](stripes-at-scale.md). A dead owner's seat stays vacant, so its death opens under 100 connections in place of thousands.
-- [Sums go on without a member whose link is too slow](slow-members.md). Such a member rests and is tried again later, which took the training lost beside it from 85% to under 1%.
-- [The next step's sum starts while the present one is decided](two-sums-in-flight.md). Only the values run a step ahead, which took the training lost beside a 1 Gbps link from 29% to 1%.
-- [Sums in which a bad link or machine costs only its own work](deadlines.md). Deadlines on the stripes mend four faults in the simulator, but are worse than the present sums beside slow links, so they are not released.
+- [Sums go on without a member whose link is too slow](slow-members.md). Such a member rests and is tried again later, which took the training lost beside it from 85% to under 1%. **Partly replaced** by [deadlines.md](deadlines.md).
+- [The next step's sum starts while the present one is decided](two-sums-in-flight.md). Only the values run a step ahead, which took the training lost beside a 1 Gbps link from 29% to 1%. **Replaced** by [offers-travel-once.md](offers-travel-once.md).
+- [Sums in which a bad link or machine costs only its own work](deadlines.md). Nobody waits for a receiver, a late contributor costs one offer, and an owner is unseated seldom and on firm evidence.
+- [An offer travels once, and a late member still receives](offers-travel-once.md). Offers are deposited with their owners as they are made, so a new plan resends only the stripes that have moved.
 
 ## Wrong and lost states
 
@@ -141,6 +149,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Which compressed update to ship](torch-updates.md). Quantizing to 2 or 4 bits came within 2% of the dense loss, and top-k did not. **Partly replaced** by [streaming-diloco.md](streaming-diloco.md).
 - [A worker of several processes](ranks.md). Rank 0 runs the adapter on whole tensors, and the ranks exchange their rows through shared memory.
 - [From a process's start to its first counted gradient](torch-start.md). With `worker.ready()`, a joiner's first gradient counts about two steps after its join, and none is dropped.
+- [Judging a parameter by its placements](placements.md). Each rank's values follow from the placements alone, so any mesh within a host trains in one run.
+- [A pinned ring between the GPUs and the outer state](pinned-ring.md). Parts pass through shared slots that every rank pins. The host's time between steps fell by a third, which still misses the aim.
 
 ### Restoring
 
@@ -163,6 +173,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [What the model's weights mean at a second `found`](second-found.md). One checksum, taken when the worker stops training, tells its own weights from the group's.
 - [Guarding a DiLoCo group against one worker's wrong rate](wrong-rates.md). An outsized offer is held back while another worker trains on its batches. Three earlier guards failed. Continued in [recorded-inner-settings.md](recorded-inner-settings.md).
 - [The run records its inner optimizer, rates and schedule](recorded-inner-settings.md). A newcomer whose settings differ is refused unless it declares that, by a record of about 120 bytes.
+- [A recipe for large groups](large-groups.md). SOAP with an outer rate of 2 cuts the gap of 160 simulated replicas from between 21 and 30% to 11%, and harms a real group of 8.
 
 ### Data
 
@@ -175,6 +186,9 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A batch that the last worker is spared is owed](owed-batches.md). Such a batch stays open until another worker comes, and a count of deaths convicts a fatal sample.
 - [One test for outages](outage-test.md). One likelihood ratio over all of a worker's reads tells an outage from bad samples.
 - [Steps in which nobody has a batch](empty-steps.md). They do not count as the program's steps, so a stall no longer shortens a run.
+- [A schedule that follows the samples](schedule-by-samples.md). The scheduler goes by the group's reported samples and a guess at the rest, and a run that goes by steps is warned.
+- [A mixture is one line of positions for each set of labs](mixtures.md). Positions are computed into sources, epochs and blocks, so the rules for bad batches stay as they were.
+- [A usual note opens no account, and is not judged in full](plain-notes.md). Tables for the leases and a short cut in the screening took a sync among 1,000 from 43 ms to about 15.
 
 ### Training tools
 
@@ -182,6 +196,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The tools' checkpoints in a folder that workers share](tools-checkpoints.md). A writer claims the save, the folder never moves, and its marks and a spare copy lie beside it.
 - [The best metric and early stopping](tools-decisions.md). Both are a tally in the replicated state, so joiners have them and all workers stop together.
 - [The state of a program's own callbacks](callbacks-states.md). A registered state is the group's, so the group waits for late trainers, and one that misses a step loads it.
+- [Thin connectors for torchtitan and Trainer](thin-connectors.md). Each feeds its tool from `batches` and puts `commit` in the optimizer's place, and shares no other state.
 
 ## Operating
 
@@ -193,6 +208,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Restoring a job that was restarted whole](restarts.md). Machines that wait ask a closed list twice, and one restores only if nobody holds a live state. Continued in [one-decider-for-starts.md](one-decider-for-starts.md).
 - [One decider for how a worker starts](one-decider-for-starts.md). Five polling loops became one, and every founding passes the same check for a live run.
 - [A run records its descent](descent.md). Lines and generations say which of two states is later, where seven places had guessed from steps and clocks.
+- [Holders carry a run across fresh machines](carried-runs.md). The last record names one electorate. Holders nominate one fresh trainer, which restores their copy before it asks for their single votes.
 
 ### Saving
 
@@ -207,6 +223,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Revocations travel on the links](revocations-on-links.md). Each link sends new revocations ahead of its messages, so a newcomer enforces them before it serves anybody.
 - [Doctor: measuring without disturbing](doctor.md). It times the first seconds of a real pull. Most forecasts were close, and one was five times too low.
 - [Seeing the run](seeing-the-run.md). The operator asks each worker for its figures, so they cost nothing until somebody looks.
+- [Pools and observers](fleets.md). An instance signs itself a proxy certificate in memory, and an observer's rights are one list that every link checks.
 
 ## Testing and measuring
 

@@ -65,6 +65,8 @@ The question for real machines was whether one founder can let 1,000 in, since 3
 | `status` | 3.9 to 6.2 | 2.6 to 3.0 |
 | time spent training afterwards | 99.5% | 87.1% |
 
+A third run, at 62529265 and laid out like the second, had its members after 12.0, 18.2 and 26.6 s. They then trained 98.7% of the time, and `status` took 1.5 to 3.2 s.
+
 Nobody was refused, and all compared states were equal. The limit is about 8 s: a worker's start takes 0.8 core-seconds, or 5 s of these machines, and the
 crowd needs two more generations of 1.5 s. The machines were about 60% busy until 90% were in, and the workers mostly waited for the founder.
 

@@ -80,7 +80,7 @@ workers were there from the first step.
 ## 160 machines
 
 At 9e8ed6bf, 160 machines of 4 cores trained 0.85 billion parameters, an eighth of the real job, in four regions 30 to 80 ms
-apart. One region was behind caps of 3 Gbit/s in all. [The manual](../docs/benchmarks.md#separate-machines) has the figures. With equal
+apart. One region was behind caps of 3 Gbit/s in all. The group trained for 96 to 97% of the time. With equal
 links the answer to the third question was yes at the first try. The busiest member sent 1.15 times the median, a sampled worker resent 21
 packets of 18,579, and all 160 ended with the same state. Two things failed.
 

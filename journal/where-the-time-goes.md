@@ -65,3 +65,53 @@ No fault was injected. We had planned slow links, a death and a cut, but the gro
 
 The same design had trained 97% among 160 with a third of these bytes, [on links that were never near full](separate-machines.md). So the order of work is the sums, then the donors' and voters' load in a crowd, and only then the single join,
 where pulling during the imports can save 5 to 10 s of 41 here.
+
+## Two runs on 40 machines
+
+The sums were [redesigned](deadlines.md), [offers were made to travel once](offers-travel-once.md), and [donors put their sums first](steps-go-first.md). Two drafts ran on 40 such machines, where 28 joined the first twelve at once.
+
+| draft | while they joined | afterwards | what the plans showed |
+| --- | ---: | ---: | --- |
+| Owners that are late lose their stripes for 120 s. Donors do not yet put sums first. | 43% | 40% | Every step had two to four plans. Each unseating loaded the other owners, who were then late, until 25 of 40 owned nothing and some of the slowest had kept their stripes. |
+| Patience grows with each unseating, at most a fifth are banned, and donors put sums first. | 87 to 96% | 94.6% | Nobody stayed blamed. But seven capped links went unnoticed for 27 s, and a cut cost 25% for 40 s. |
+
+The first draft had passed in the simulator and among 16 real processes on one machine. It failed only where rates wander and hosts withhold cores, which the simulator now plays.
+
+## The second table
+
+It is of 13832e6a, on 160 other machines of the same kind. Plain TCP brought them 0.32 to 2.95 Gbit/s, with a median of 1.45. The joiners now [pull during their imports](early-pull.md). The run was ended before its final states had been hashed.
+
+| phase | limit | half | 90% | last | sending; computing; waiting, up to the 90% | why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- |
+| **25 join 134:** imports end | 0 | 11.1 | 16.8 | 21.0 | 74; 26; 0% | The pull takes cores, which costs nothing while it is the longer. |
+| ... members | 41 | 35.4 | 56.0 | 81.8 | In the pull 99; 1; 0% | Links of 0.9 to 1 Gbit/s, and up to 2.4 GB wasted |
+| ... work counts | 42 | 47.3 | 62.4 | 88.0 | 16; 35; 49%, for the sums | The same |
+| **One joins 159:** a member; its work counts | 30; 31 | 41; 48 | | | In the pull 100; 0; 0% | 1.1 GB wasted |
+| **122 join 12:** imports end | 0 | 9.9 | 18.0 | 31.2 | 43; 56; 0% | Slower machines |
+| ... members | 41 | 45.1 | 72.1 | 117 | In the pull 98; 2; 0% | Links of 0.5 to 0.7 Gbit/s. Nobody was refused. |
+| ... work counts | 42 | 52.1 | 78.0 | 127 | 57; 30; 13% | The same |
+| **A step among 160,** of 5 syncs: typical | 0.95 | **1.90** | 2.09 | 3.00 | 43; 39; 19% | Members that receive at their own pace, for whom nobody waits |
+| ... the slowest 1% | | **5.6** | 5.8 | 6.3 | | |
+| **A step beside 30 links of 0.4 Gbit/s:** typical | 0.95 | **2.39** | 2.59 | 3.11 | 31; 43; 26% | The slow links |
+| ... the slowest 1%, which was the first | | **15.4** | 15.6 | 21.0 | | |
+
+| trainers' time | in steps | in the first table | computing in `commit` | waiting | own work counts |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| while 122 join twelve | 57.8% | 0% | 1.7% | 40.5% | 99.2% |
+| while 25 and one more join | 52.3% | about 17% | 1.4% | 46.3% | 98.3% |
+| 160, with no fault | 85.6% | 9.3% | 2.2% | 12.1% | 99.2% |
+| 30 slow links, and a death | 54.7% | | 2.0% | 43.2% | 87.8% |
+| a cut between two regions | 66.3% | | 1.8% | 31.9% | 94.7% |
+| a region is lost | 90.6% | | 2.3% | 7.1% | 99.9% |
+
+The two runs had different hosts, and many changes lie between them, so the table does not say what each gained. The calm minute came just after the joins, and probably still held their backlog.
+
+## What stands in the way
+
+**Joins are within twice their limit, and a typical step is at twice its own. That is not enough, because it leaves no slack.** The median step carried the most that a step may, five syncs or 2 s of training, and took 1.9 s.
+So a backlog is repaid at a twentieth of real time, and the overlap stays spent. Each slow step then goes straight into training, though links carry only 0.55 of 1.45 Gbit/s.
+
+- **Steps do not overlap enough to keep the links busy.** Offers go ahead, but a total still climbs and descends the tree within its step, and only one step is open. This is the case for [several open steps](deadlines.md), which has not been built.
+- **A new deal is expensive.** The first step after 30 links had slowed took 15 s, and the longest after the cut 10. A new plan still resends all totals, over cold edges.
+- **Admitting a crowd changes the deal again and again,** and the steps of those minutes took 2.7 to 3.3 s.
+- **A pull wastes 0.6 to 1.1 GB of 7.7,** where it wasted 0.2 to 0.7 beside a group that hardly stepped. This has not been traced.
