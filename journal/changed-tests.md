@@ -177,3 +177,40 @@ The second readers read the diffs, and ran few mutants.
 | The simulator's judge, stricter | It fails a recovery that takes a state unasked which its seal contradicts, and a flip that wins though its holder could have found it. | It also counts its excuses as told or silent. |
 | The simulator's judge, wider | The only trainer may stop after it has put a bit back. A sound worker may stop if its only rival has gone. A late survivor may give up a copy that it has saved. | Each is narrow, and counts as told. The last has no staged test. |
 | Two earlier exemptions of that judge | A flip may undo a copied flip, and a worker that has already left does not count as stopped. | They hold, and `test_judge` stages both. |
+
+## From 8a0477d0 to 092c5836
+
+A model that had not written the changes read the diffs. It ran no mutants, but it ran some of the old tests on the new code, as the rows say.
+
+These are weaker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_busy_members` | The tests of crowds were written over this file in da8aa771. Its six tests went, and they were the proof of three fixed bugs. | It is a mistake, with no reason. All 16 old cases pass on the new code, and belong back in the suite. |
+| `test_swarm`, a near standby | The case with small updates picks a neighbor that knows of the standby, where it named `w2`. The bound is still 0.1. | It is weaker. The old case now fails, at 0.133, which is in the range of its seeds above. A neighbor that does not know is left with the case of large updates, and 0.14. |
+| `test_holder`, a holder that the joiner was not given | It lowers `source_bytes`, since a state under 4 MiB now dials no peers. | The assertion is the same, but no longer holds for this state with the defaults. The simulator's random stories lower it too. |
+| `test_stripes`, the witnesses | With the real waits it accepts two or more, for two or three. | The reason holds, since a fourth is asked once the vote is overdue. `test_roster` pins three and then four on a clock, and the unhurried test still pins three. |
+| `test_early_sums`, now `test_deposits` | The early sum is gone, and with it the bound that steps are a fifth shorter. The mutant of an offer that was taken back is now in the simulator's checksum. | No test compares the step's time with and without deposits, though three new ones bound the lag or require the early start. The story of a death keeps its limit, and is stricter about stripes sent twice. |
+| `test_slow_links`, a sum's deadline | The member that is left out must give nothing, where it had to have no exchange. | The reason holds, since it now goes on receiving. The contributors are checked as before. |
+| `test_shipments`, the order of shards | Two tests ask which shard lands first, where they asked that no byte of the other had come. | The joiner's credit, which stopped the sender there, is gone. They would now pass some interleaving, or any order if the test looks only once both have landed. |
+| `test_failed_routes`, `test_striped_sums` | One story in each switches the deadline off, so that its mutant still fails. | Their limits are the same, but they no longer run with the deadline on. |
+| `test_credentials` | Two labs meet through a client that checks nothing, and two refusals accept any `TlsError` for a failed verification. | It is slightly weaker. That test now shows only the server's side. |
+| `Truth.seem_dead` | A right copy also counts as silent if NATs part it from all who took the step. One that is so parted and has no rank is ignored, and owes no rescue file. | The reason holds, since [no message could reach the leader](bugs/more-fresh-seeds-fail.md). Two silent seniors are still required. `test_seniors` stages the wall, but not the copy with no rank. |
+| `World._waits_for_the_dead` | The operator restarts a waiting joiner that knows no live member or holder. The joiner used to give up by itself. | It is narrow, but the restart comes at once, and a joiner that has once waited counts as waiting for the rest of its join. So it would hide one that never gives up. `test_life` pins the ten minutes for a silent group. |
+| `World._salvage` | The operator recovers without waiting for a joiner that offers no copy. | The reason holds, since `recover` does not wait either, and the same copies are owed. It has no staged test. |
+| `World._choose_unadvised` | The operator prefers a state that nobody suspects to one that more workers hold. | It is fair, since the question marks such a state and now lists it last. Random stories recover from a wrong state less often for it. |
+
+These are as strict, or stricter.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Checker.recovered`, early copies | A recovery's origin is checked at every step. An early copy may not be published, have a say or leave a file. | They are stricter. A deposited gradient is judged by the offer that its commit draws on. |
+| The judge of starts | A crash no longer excuses a lost word of the operator. | It is stricter. Its 200 s are split in two, and only the new stories with holders may end the wait early. |
+| `known/test_sums`, `known/test_fresh_seeds`, `known/test_lone_newcomer` | Their expected failures became other tests, or went with their fixes. | It holds. All 15 old cases pass unchanged on the new code, though two of the seeds now play other stories. |
+| `known/test_states`, a donor that left | It moved to `test_lost_donors`. | It is stricter, since it checks the error and the file's mark. |
+| `known/test_views`, small arrays | A timed expected failure became a count of calls. | It holds. The old test was not strict, and so could not fail. |
+| `test_slow_links`, a slow leader | A leader whose update takes 0.53 s of a period of 0.4 s must now be named, where it must not be. | It holds, as the new promise. A faster case must still go unnamed. |
+| `test_slow_learner` | A source that has sent nothing is no longer taken for a slow link. | It holds. That is the fix, and the old case has a few bytes now. |
+| `test_life`, `test_seniors`, `test_planner_crowds`, `test_streaming_long_steps` | They pin a time, a cause or a count, or have lost an expected failure. | They are stricter. |
+| `ranks/test_loop`, `ranks/test_changes`, `state/test_state`, `test_loans`, `test_several_syncs`, `test_landing` | They expect what is now accepted, refused or kept. The packer's checks went with the packer. | It holds. |
+| `test_exchange`, `test_flipped_sums`, `outer/stories.py`, the planner's model and the rest | They follow moved or renamed code, or gained cases. | No limit changed. |
