@@ -186,7 +186,7 @@ These are weaker.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `test_busy_members` | The tests of crowds were written over this file in da8aa771. Its six tests went, and they were the proof of three fixed bugs. | It is a mistake, with no reason. All 16 old cases pass on the new code, and belong back in the suite. |
+| `test_busy_members` | The tests of crowds were written over this file in da8aa771. Its six tests went, and they were the proof of three fixed bugs. | It is a mistake, with no reason. All 16 old cases pass on the new code and are back, and the crowds are in `test_crowded_members`. |
 | `test_swarm`, a near standby | The case with small updates picks a neighbor that knows of the standby, where it named `w2`. The bound is still 0.1. | It is weaker. The old case now fails, at 0.133, which is in the range of its seeds above. A neighbor that does not know is left with the case of large updates, and 0.14. |
 | `test_holder`, a holder that the joiner was not given | It lowers `source_bytes`, since a state under 4 MiB now dials no peers. | The assertion is the same, but no longer holds for this state with the defaults. The simulator's random stories lower it too. |
 | `test_stripes`, the witnesses | With the real waits it accepts two or more, for two or three. | The reason holds, since a fourth is asked once the vote is overdue. `test_roster` pins three and then four on a clock, and the unhurried test still pins three. |
