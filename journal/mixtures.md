@@ -48,6 +48,7 @@ A run whose last data belongs to an absent lab waits, and says so. Ending would 
 
 **Restores.** A source that grows keeps what was dealt, and the new samples are woven into the rest of its epoch. A name that vanishes while another appears may be a renaming, which would repeat everything, so that is refused until the program says `None`.
 A dropped source's positions in unused batches become holes, and are counted.
+So did those of a source that lost a lab, and a drained handover thus skipped 94 of 100 samples. Now each unused stretch gets a phase of its own in the source's new stream, with what its parts have carried. The clock leaves those second positions out. `samples_used` is low by the old ones until their batches are used, about a round later.
 
 **Skipping** is an argument of `restore`. It takes the unused leases and then n fresh samples, since the next n samples that the saved run trained on lie somewhere in those two. It first ran after the new sources were applied, and a test
 showed it skipping a just-added source in place of the spike's data. It now runs under the saved weights.

@@ -32,10 +32,25 @@ class Labs:
         batches = list(filter(None, map(lease.batch, range(lease.first, lease.first + int(count)))))
         for batch in batches:
             for slot, first, stop in order.phase(batch.start).split(batch.start, batch.stop):
-                counts[order.catalog.names[slot]][name.partition("/")[0]] += stop - first
+                if slot not in order.phase(batch.start).void:
+                    counts[order.catalog.names[slot]][name.partition("/")[0]] += stop - first
         return Report(lease.number, lease.first + len(batches))
 
 
 def shares(counts):
     total = sum(each.total() for each in counts.values())
     return {name: each.total() / total for name, each in counts.items()}
+
+
+class RecordingLabs(Labs):
+    """`seen` has each sample that was trained on."""
+
+    def __init__(self, sampler, speeds):
+        super().__init__(sampler, speeds)
+        self.seen = []
+
+    def _trained(self, name, counts):
+        lease, report = self.lender.lease(name), super()._trained(name, counts)
+        for serial in range(lease.first, report.reached):
+            self.seen += self.sampler.order.samples(lease.batch(serial))
+        return report

@@ -10,7 +10,7 @@ import pytest
 from swarmfill import ConfigError, Sampler, Source
 from swarmfill.group.events import IN_ORDER
 from swarmfill.state import codec
-from tests.data.labs import Labs, shares
+from tests.data.labs import Labs, RecordingLabs, shares
 from tests.data.updates import pulled, restored, update
 from tests.outer.lockstep import Lockstep
 
@@ -205,6 +205,23 @@ def test_the_state_does_not_grow_with_the_run_although_a_worker_keeps_its_first_
 
 
 # Restores.
+
+
+@pytest.mark.parametrize("labs", [None, ["lima", "oslo"]])
+@pytest.mark.parametrize("steps", [3, 10, 17])
+def test_the_dealt_samples_of_a_source_that_loses_a_lab_go_to_the_labs_that_keep_it(labs, steps):
+    def sampler(own_labs):
+        stays = Source(60, labs=labs)
+        return Sampler({"web": Source(90), "stays": stays, "own": Source(100, labs=own_labs)}, 2)
+
+    group = RecordingLabs(sampler(labs), {"oslo/a": 1, "lima/a": 1})
+    group.run(steps)
+    used, seen = group.lender.used(), group.seen
+    group = RecordingLabs(restored(group.sampler.state_dict(), sampler(["lima"])), group.speeds)
+    assert group.lender.used() <= used
+    assert set(group.run(200)["own"]) == {"lima"}
+    assert group.sampler.done and not group.sampler.skipped
+    assert len({*seen, *group.seen}) == len(seen + group.seen) == group.lender.used() == 250
 
 
 @pytest.mark.parametrize("steps", [0, 60, 125])

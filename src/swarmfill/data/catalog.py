@@ -88,6 +88,8 @@ class Catalog(msgspec.Struct, frozen=True, eq=False, dict=True):
     """By slot."""
     audiences: tuple[tuple[str, ...], ...] = ((),)
     """Each stream's labs."""
+    moved: int = 0
+    """How many positions repeat others, whose unused samples have gone to another stream."""
 
     def to_text(self) -> str:
         return msgspec.json.encode(self).decode()

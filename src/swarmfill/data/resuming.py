@@ -124,13 +124,13 @@ def resumed(
     if changed.keys() & {"sources", "length", "epochs", "shuffle", "seed", "block"}:
         unfit = revising.take_sources(state, settings)
     if unfit:
-        revising.void(state, unfit)
+        pool, moved = revising.void(state, unfit)
+        _put_in_size(moved, pool, state["batch_size"])
+        pool.commit()
     pool = BatchPool(state)
     if (size := state["batch_size"]) != old_size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
-        stretches = _stretches([*pool.take_all(), *_before_scraps(pool.supply)], pool)
-        recut = (piece for span in stretches for piece in _recut(span, size))
-        pool.put_recut(piece for span in recut for piece in revising.not_empty(span, pool))
+        _put_in_size([*pool.take_all(), *_before_scraps(pool.supply)], pool, size)
     pool.commit()
     return state
 
@@ -181,6 +181,11 @@ def _before_scraps(supply: Supply) -> Iterator[Span]:
         if left % size == 1 and supply.order.lap(start)[0] < start:
             yield (span := Span(start, min(left, size + 1)))
             supply.move(stream, span.stop)
+
+
+def _put_in_size(found: Iterable[Span], pool: BatchPool, size: int) -> None:
+    recut = (piece for span in _stretches(found, pool) for piece in _recut(span, size))
+    pool.put_recut(piece for span in recut for piece in revising.not_empty(span, pool))
 
 
 def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from swarmfill.data import catalog, phases, sources
 from swarmfill.data.catalog import MOST_STREAMS, STREAM_SPACE, Catalog, Kept
+from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.sources import MOST_SOURCES, PLAIN, SOURCE_SPACE
@@ -55,25 +56,65 @@ def take_sources(state: dict[str, Any], settings: Mapping[str, Any]) -> set[int]
     return {slot for slot, (a, b) in pairs if b.dropped > a.dropped or a.stream != b.stream}
 
 
-def void(state: dict[str, Any], slots: Collection[int]) -> None:
-    """Takes those sources out of the unused batches that may no longer have them, and counts that.
+def void(state: dict[str, Any], slots: Collection[int]) -> tuple[BatchPool, list[Span]]:
+    """Takes those sources out of the unused batches whose readers may no longer have them.
 
-    No lease may be out.
+    A dropped source's samples are counted as skipped. The others get places in their sources' new
+    streams. The caller must put those batches in the pool, and `commit` it. No lease may be out.
     """
     kept, pool = catalog.from_text(state["catalog"]), BatchPool(state)
     unused, before = pool.take_all(), pool.order
-    texts = []
+    texts, leaving = [], {}
     for phase in map(phases.from_text, state["phases"]):
         labs = kept.audiences[kept.stream_of(phase.start)]
-        unfit = {slot for slot in slots if not _may_read(labs, kept.sources[slot], kept)}
         drawn = {slot for slot, count in zip(phase.slots, phase.counts, strict=True) if count}
-        texts.append(replace(phase, void=tuple(sorted({*phase.void, *unfit & drawn}))).to_text())
+        held = drawn.intersection(slots).difference(phase.void)
+        unfit = {slot for slot in held if not _may_read(labs, kept.sources[slot], kept)}
+        leaving[phase.start] = {slot for slot in unfit if not kept.sources[slot].dropped}
+        texts.append(replace(phase, void=tuple(sorted({*phase.void, *unfit}))).to_text())
     state |= {"phases": texts, "returned": [], "quarantine": [], "aside": []}
+    moved = _move(state, [piece for span in unused for piece in _pieces(span, before, leaving)])
     pool = BatchPool(state)
-    lost = sum(before.count(span) - pool.order.count(span) for span in unused)
+    lost = sum(map(before.count, unused)) - sum(map(pool.order.count, (*unused, *moved)))
     pool.put(piece for span in unused for piece in not_empty(span, pool))
-    pool.note_passed_over(lost, "of sources that this run's workers may no longer read")
-    pool.commit()
+    pool.note_passed_over(lost, "of sources that were dropped")
+    return pool, moved
+
+
+def _pieces(
+    span: Span, order: SampleOrder, leaving: Mapping[int, set[int]]
+) -> Iterator[tuple[int, Span]]:
+    """What each batch has of each slot that leaves its phase, at that source's own positions."""
+    if not (phase := order.phase(span.start)) or not (slots := leaving[phase.start]):
+        return
+    for batch in span.batches():
+        if only := batch.record.only:  # Its position says no more than its epoch.
+            reached = phase.reached(order.lap(batch.start)[0])
+            for slot in slots:
+                if own := tuple(each for each in only if order.catalog.located(each)[0] == slot):
+                    yield slot, replace(batch, start=reached[slot], size=len(own)).noting(only=own)
+        else:
+            for slot, first, stop in phase.split(batch.start, batch.stop):
+                if slot in slots and first < stop:
+                    yield slot, replace(batch, start=first, size=stop - first)
+
+
+def _move(state: dict[str, Any], pieces: list[tuple[int, Span]]) -> list[Span]:
+    """Gives those batches at new positions in their sources' streams. Neighbors share a phase."""
+    runs: list[tuple[int, list[Span]]] = []
+    for slot, batch in sorted(pieces, key=lambda each: (each[0], each[1].start)):
+        if runs and (runs[-1][0], runs[-1][1][-1].stop) == (slot, batch.start):
+            runs[-1][1].append(batch)
+        else:
+            runs.append((slot, [batch]))
+    supply, moved = Supply(state), list[Span]()
+    for slot, run in runs:
+        first = run[0].start
+        shift = supply.repeat(slot, first, run[-1].stop - first) - first
+        moved += (replace(batch, start=batch.start + shift) for batch in run)
+    count = supply.catalog.moved + sum(batch.size for batch in moved)
+    state |= supply.saved() | {"catalog": replace(supply.catalog, moved=count).to_text()}
+    return moved
 
 
 def _may_read(labs: tuple[str, ...], source: Kept, kept: Catalog) -> bool:
@@ -127,7 +168,7 @@ def _catalog(old: Catalog, reached: Mapping[int, int], settings: Mapping[str, An
             f"In all its life, a run may have {4 * MOST_SOURCES:,} sources of up to "
             f"{SOURCE_SPACE:,} samples, for {MOST_STREAMS} sets of labs. Nothing was loaded."
         )
-    return Catalog(tuple(found), tuple(audiences))
+    return Catalog(tuple(found), tuple(audiences), old.moved)
 
 
 def _may_be_renamed(gone: str, added: str) -> ConfigError:

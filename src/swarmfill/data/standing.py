@@ -8,8 +8,8 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from swarmfill.data import balance, catalog
-from swarmfill.data.catalog import STREAM_SPACE, Catalog
-from swarmfill.data.supply import Supply
+from swarmfill.data.catalog import Catalog
+from swarmfill.data.supply import Supply, dealt_in
 
 
 class Progress(NamedTuple):
@@ -40,7 +40,7 @@ def is_done(state: Mapping[str, Any]) -> bool:
 def settled(state: Mapping[str, Any]) -> int:
     """How many samples lie before each stream's first unused one."""
     first, *others = _firsts(state)
-    return first + sum(each % STREAM_SPACE for each in others)
+    return max(dealt_in({"catalog": state["catalog"], "next": first, "lab_next": others}), 0)
 
 
 def least_epoch(state: Mapping[str, Any]) -> int:

@@ -11,7 +11,7 @@ from typing import Any
 import xxhash
 from msgspec.structs import replace
 
-from swarmfill.data import phases, spans
+from swarmfill.data import catalog, phases, spans
 from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
@@ -24,7 +24,8 @@ _MOST_FILLING = 1 / 200
 
 def dealt_in(state: Mapping[str, Any]) -> int:
     """How many samples have been handed out or skipped. Weights and the batch size go by this."""
-    return int(state["next"] + sum(each % STREAM_SPACE for each in state["lab_next"]))
+    in_labs = sum(each % STREAM_SPACE for each in state["lab_next"])
+    return int(state["next"] + in_labs - catalog.from_text(state["catalog"]).moved)
 
 
 class Supply:
@@ -43,7 +44,7 @@ class Supply:
 
     @property
     def dealt(self) -> int:
-        return dealt_in(self.saved())
+        return dealt_in({"catalog": self._state["catalog"], **self.saved()})
 
     @property
     def batch_size(self) -> int:
@@ -107,6 +108,17 @@ class Supply:
         closed = [replace(old, stop=phase.start)] if old.start < phase.start else []
         texts[at : at + 1] = [each.to_text() for each in (*closed, phase)]
         self._state["phases"], self.has_new_phases, self._ends = texts, True, []
+
+    def repeat(self, slot: int, first: int, count: int) -> int:
+        """Gives so many of a source's earlier positions a place in its stream, which it returns."""
+        stream = self.catalog.sources[slot].stream
+        start, present = self.nexts[stream], self.present(stream)
+        reached, slots, stop = present.reached(start), present.slots, start + count
+        firsts, counts = (reached | {slot: first}).values(), (int(each == slot) for each in slots)
+        self.begin(stream, Phase(start, stop, slots, tuple(firsts), tuple(counts)))
+        self.move(stream, stop)
+        self.begin(stream, Phase(stop, stop, slots, tuple(reached.values()), (0,) * len(slots)))
+        return start
 
     def keep_only(self, positions: Iterable[int]) -> None:
         """Forgets each ended phase that has none of these positions."""
