@@ -190,6 +190,21 @@ def test_a_labs_last_batch_that_none_of_its_workers_can_vouch_for_is_skipped():
     assert len(group.counted()) == 4 * 40
 
 
+def test_a_source_whose_readers_are_all_held_back_has_no_reader_until_a_sound_one_comes():
+    sampler = Sampler({"web": Source(40), "own": Source(30, labs=["oslo"])}, 2)
+    group = Lockstep(sampler, ["lima/a", "lima/b", "lima/c", "oslo/a"])
+    group.step_size = lambda player, _: 1000 if player.name == "oslo/a" else 1
+    for _ in range(200):
+        group.sync()
+    assert [(n, each.workers) for n, each in sampler.progress().items() if each.is_open] == [
+        ("own", 0)
+    ]
+    group.join("oslo/b")
+    for _ in range(200):
+        group.sync()
+    assert sampler.done and not sampler.skipped and sampler.progress()["own"].workers == 1
+
+
 def test_batches_that_go_by_rank_refuse_a_labs_source():
     with pytest.raises(ConfigError, match="StreamingDiLoCo or DiLoCo"):
         Sampler({"own": Source(9, labs=["oslo"])}).batch(0, 1)

@@ -23,6 +23,8 @@ class Tally(msgspec.Struct, array_like=True):
     """How many workers could take it."""
     out: int = 0
     """All that it had given at the last deal, less what had come back."""
+    held: int = 0
+    """How many of its readers were held back. They still take batches, to clear themselves with."""
 
 
 def tallies(text: str, streams: int) -> list[Tally]:
@@ -40,6 +42,10 @@ class Balance:
         """Among the streams that somebody can take."""
         for tally, count in zip(self._tallies, readers, strict=True):
             tally.readers = count
+
+    def note_held(self, counts: Sequence[int]) -> None:
+        for tally, count in zip(self._tallies, counts, strict=True):
+            tally.held = count
 
     def quotas(self, stream: int, wants: Mapping[str, int], batch_size: int) -> dict[str, int]:
         """How many of the batches that these readers want are to be the stream's.

@@ -36,6 +36,10 @@ class Deal:
             screen(catalog.readers(stream, members), pool.has_fresh(stream))
             for stream in self._streams
         ]
+        self._held = [
+            len({*catalog.readers(stream, holders)}.intersection(each.held)) if each.held else 0
+            for stream, each in enumerate(self._checkers)
+        ]
         self._takers = [
             set(catalog.readers(stream, tuple(wants))).difference(checkers.barred)
             for stream, checkers in enumerate(self._checkers)
@@ -60,6 +64,7 @@ class Deal:
         for stream in 0, *(balance.by_credit() if balance else ()):
             self._deal_plain(stream, self._room(stream))
         if balance:
+            balance.note_held(self._held)
             pool.balance = balance.after(pool.out(), self._refill * size, most * size)
         return {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
 

@@ -27,7 +27,7 @@ class Progress(NamedTuple):
     """About how many more it would have given by now, had it always had its weight."""
     labs: tuple[str, ...]
     workers: int | None
-    """How many workers may read it, if it belongs to some labs."""
+    """How many workers may read it and are not held back, if it belongs to some labs."""
     is_open: bool
     """The run cannot end without it."""
 
@@ -86,7 +86,7 @@ def progress(state: Mapping[str, Any]) -> dict[str, Progress]:
             within * tally.recent / recent if recent else weight and weight / all_weights,
             round(within * tally.behind),
             labs,
-            tally.readers if labs else None,
+            tally.readers - tally.held if labs else None,
             _is_open(state, supply, source.stream),
         )
     return found

@@ -38,8 +38,8 @@ class SourceWatch:
             if now - self._unread_since[each.name] > _NOTABLE_S:
                 self._unread_since[each.name] = math.inf
                 log.warning(
-                    "No worker of %s is here to read the source %r. The others train on, but the "
-                    "run does not end while that has samples left. To do without it, drop it at a "
-                    "handover.",
+                    "No worker of %s is here to read the source %r, or each one is held back. The "
+                    "others train on, but the run does not end while that has samples left. Start "
+                    "a sound worker there, or drop the source at a handover.",
                     *(" or ".join(each.labs), each.name),
                 )
