@@ -79,5 +79,9 @@ def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet):
 
     own = {"listen": fleet.addresses["x"], "neighbors": [fleet.addresses["p"]]}
     config = swarmfill.Config(credentials="spot", **own)
-    with swarmfill.join(state, id, config, on_progress=hand_over) as worker:
+    try:
+        worker = swarmfill.join(state, id, config, on_progress=hand_over)
+    except swarmfill.HandedOver:  # All bytes were under way already, so it heard of the end.
+        worker = swarmfill.join(state, id, config)
+    with worker:
         assert f"ended at step {worker.step}." in ended[0] and state["steps"] == worker.step

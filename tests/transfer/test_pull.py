@@ -142,10 +142,12 @@ def test_reuse_fetches_only_what_differs(rig):
 
 
 def test_witnesses_give_their_own_roots(rig):
-    members = rig.start(STATE, flipped(STATE), STATE)
+    first = rig.start(STATE)
     root = transfer.root_of(Tree(STATE).capture())
-    with rig.puller(members[:1]) as puller:
+    with rig.puller(first) as puller:  # Of several, whichever seems nearest would be asked.
         assert puller.witness(5) == (5, [root])
+    rig.start(flipped(STATE), STATE)
+    with rig.puller(first) as puller:
         step, roots = puller.witness(0, count=5)
     assert (step, len(roots), roots.count(root)) == (5, 3, 2)
 

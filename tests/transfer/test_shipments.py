@@ -170,11 +170,10 @@ def test_no_more_is_unacknowledged_than_the_window_and_it_opens_by_itself(ends):
     outlet.steer(BLOCK_BYTES, 4, 0.0)
     for serial in range(100):  # Nothing is read before the sink is named, so the sockets fill up.
         ship(outlet, CONTENT, serial)
-    wait_until(lambda: outlet.counters()[1] > 4 * BLOCK_BYTES)
-    sent_bytes = 0
-    while sent_bytes < (sent_bytes := outlet.counters()[1]):
+    sent_bytes = 0  # How much the sockets take is the kernel's choice.
+    while sent_bytes < (sent_bytes := outlet.counters()[1]) or not outlet.unacknowledged():
         time.sleep(0.1)
-    assert 0 < outlet.unacknowledged() < 2.1 * BLOCK_BYTES
+    assert outlet.unacknowledged() < 2.1 * BLOCK_BYTES
     outlet.steer(0, 4, 0.0)
     target = expect(inlet, len(CONTENT))
     wait_until(lambda: counters(inlet).whole_bytes == outlet.counters()[1])

@@ -313,7 +313,9 @@ def test_a_note_carries_a_recipe_only_if_it_is_new_and_fits():
         return msgspec.msgpack.decode(notes.encoded(header, of(), run), type=Header).recipe
 
     assert sent(Header(), None) == of() and not sent(Header(), of())
-    assert not sent(Header(lagging=("x" * (MAX_NOTE_BYTES - 200),)), None)
+    room = MAX_NOTE_BYTES + 300 - len(notes.encoded(Header(lagging=("x" * 300,)), of(), None))
+    assert sent(Header(lagging=("x" * room,)), None) == of()
+    assert not sent(Header(lagging=("x" * (room + 1),)), None)
 
 
 def test_the_memory_keeps_its_recipe_and_reads_the_peak_of_87b1b0e9():
