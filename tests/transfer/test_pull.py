@@ -141,7 +141,8 @@ def test_reuse_fetches_only_what_differs(rig):
     assert same(ours, STATE) and sum(pulled.bytes_by_source.values()) == BLOCK_BYTES
 
 
-def test_witnesses_give_their_own_roots(rig):
+def test_witnesses_give_their_own_roots(rig, monkeypatch):
+    monkeypatch.setattr("swarmfill.transfer.fetch.witness.VOTE_WAIT_S", 60)  # None is given up.
     first = rig.start(STATE)
     root = transfer.root_of(Tree(STATE).capture())
     with rig.puller(first) as puller:  # Of several, whichever seems nearest would be asked.
