@@ -83,6 +83,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
 | 3 | [A hidden lab stood still while the woken open member replayed](lab-waits-for-the-woken-members-replay.md) | Fixed |
+| 3 | [A holder with a thin link that takes the lead sets the pace of every sync](thin-leader-sets-the-pace.md) | Open |
 | 3 | [A join through a donor that had just started was refused after 30 s](description-overtakes-the-opening.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
@@ -301,6 +302,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An outvoted worker that had also fallen behind waited for ever](wait-for-a-donor-outlives-the-news.md) | Fixed |
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
+| 3 | [In a few simulated runs, a worker stops or waits where it need not](seeds-stop-or-wait.md) | Open |
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
 | 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
