@@ -8,6 +8,8 @@ from swarmfill import _native, shortage
 
 _MADV_WIPEONFORK, _MADV_KEEPONFORK = 18, 19
 """Linux's numbers, which `mmap` has no names for."""
+_MADV_FREE = 8
+"""Linux's value. conda-forge's Pythons lack the name."""
 
 
 def zeroed(size_bytes: int) -> mmap.mmap:
@@ -35,7 +37,7 @@ def hide_from_forks(memory: memoryview, is_hidden: bool) -> None:
 
 def offer_back(memory: memoryview) -> None:
     """The kernel may replace each page with zeros, until it is next written."""
-    _native.advise(memory, mmap.MADV_FREE)
+    _native.advise(memory, _MADV_FREE)
 
 
 def free(memory: memoryview) -> None:
