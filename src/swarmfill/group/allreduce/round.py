@@ -14,8 +14,9 @@ import msgspec
 
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
-from swarmfill.group.allreduce import checksums
+from swarmfill.group.allreduce import checksums, stripes
 from swarmfill.group.allreduce.attempts import Attempts
+from swarmfill.group.allreduce.moments import Moments
 from swarmfill.group.allreduce.sums import Sum, peak_of
 from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.context import Context
@@ -24,7 +25,7 @@ from swarmfill.group.exchange import HEAVIEST, lifted
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload, digest
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Kind, Part, Receipt, Remark, Timing
+from swarmfill.group.messages import Hop, Kind, Part, Receipt, Remark, Timing
 
 _MINORITY_WAIT_S = 30.0
 """With fewer than half of the trainers finished, the rest get this long before their deadline.
@@ -90,6 +91,7 @@ class Round:
         self.pace_s = 0.0
         self.attempts = Attempts(context)
         self.tallies = Tallies(context, self.attempts)
+        self.moments = Moments(context)
         self.entered = False
         """This worker's gradient is in the round."""
         self.contribution: Contribute | None = None
@@ -183,6 +185,22 @@ class Round:
             self._send_direct(leader, self._late, Receipt.GRADIENT)
         if not parent or leader == context.me.name or context.peer(leader).state.want:
             self._send_direct(leader, self._sealed, Receipt.SKIP)
+
+    def note_moments(self, leads: bool) -> None:
+        context, attempts, headway = self._context, self.attempts, self.attempts.headway
+        self.moments.note(planned=attempts.plan, committed=self.entered, sealed=self._sealed)
+        if attempts.exchange and headway.moved_bytes:
+            layout = stripes.layout(context.view, attempts.exchange.plan)
+            lacking = layout.lack(context.me.name, headway.awaited).hop
+            hops = (hop for hop in Hop if Hop.FROM_TRAINER < hop < Hop.FROM_OWNER)
+            self.moments.note(**{hop.name.lower(): hop < lacking for hop in hops})
+        self.moments.note(summed=headway.summed, marked=headway.checksum is not None)
+        if leads:
+            self.moments.note(
+                all_described=not context.active & ~self.collection.covered,
+                all_marked=self.tallies.checksums(),
+                most_hold=3 * attempts.holders.bit_count() >= 2 * context.active.bit_count(),
+            )
 
     def is_possible(self, kind: Kind) -> bool:
         """For the leader, once it holds the total: whether the gradients could have given it.

@@ -165,6 +165,8 @@ class LogReplica:
             agreement.release()
         agreement.poll()
         self.round.poll(self.leader, leaving)
+        if self.round.moments.are_wanted:
+            self.round.note_moments(leads=self.office is not None)
         if office := self._office():
             office.inquire(self.round)
             self.round.set_pace(list(office.inquiry.direct))
@@ -217,6 +219,7 @@ class LogReplica:
 
     def _hold(self, proposal: Proposal) -> None:
         self.proposal = proposal
+        self.round.moments.note(proposed=proposal.record.update)
         self.agreement.hold(proposal)
 
     def _relay(self, proposal: Proposal | None) -> None:
@@ -254,6 +257,8 @@ class LogReplica:
         member = view.has(me.name, me.incarnation)
         entry = Entry(record, payload, view, context.clock.now, member, used)
         context.append(entry)
+        if record.update:
+            self.round.moments.tell(len(payload))
         self.proposal = self._bare_offer = None
         self.agreement.open()
         if record.survey and context.member:
