@@ -6,20 +6,18 @@ Each worker is one torchrun. Exits 0 only if every rank ends with the same bits 
 import argparse
 import contextlib
 import hashlib
-import json
 import os
 import queue
 import signal
-import subprocess
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 
 import sharded_train
 import torch
 import torch.distributed as dist
+from demo_workers import say, start
 from torch.distributed.tensor import DTensor
 from torch_demo import hold_address
 
@@ -60,10 +58,6 @@ def work(options):
     dist.destroy_process_group()
 
 
-def say(*news):
-    os.write(1, f"{json.dumps(news)}\n".encode())  # In one write, since the ranks share the pipe.
-
-
 @torch.no_grad()
 def evaluate(job):
     return job.loss(job.windows[:: len(job.windows) // 128]).item()
@@ -71,23 +65,9 @@ def evaluate(job):
 
 def launch(name, options, folder, listen, news, stack):
     ranks, kind = WORKERS[name]
-    command = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={ranks}"]
-    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    command += [__file__, "--rank-of", folder, listen, f"--steps={options.steps}"]
-    command += ["--streaming"] * options.streaming + ["--ddp"] * (kind == "DDP")
-    errors = stack.enter_context(open(folder / "errors", "w"))  # noqa: SIM115
-    settings = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, env=settings)
-    stack.callback(process.wait)
-    stack.callback(process.terminate)
-
-    def listen_to():
-        for line in process.stdout:
-            if line.startswith(b'["'):
-                news.put((name, json.loads(line)))
-        news.put((name, ["ended"]))
-
-    threading.Thread(target=listen_to, daemon=True).start()
+    program = [__file__, "--rank-of", folder, listen, f"--steps={options.steps}"]
+    program += ["--streaming"] * options.streaming + ["--ddp"] * (kind == "DDP")
+    start(name, ranks, program, folder, news, stack)
 
 
 def send(folder, neighbors):

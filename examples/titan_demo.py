@@ -7,18 +7,16 @@ end with the same bits, torchtitan loads those from the exported model, and the 
 import argparse
 import contextlib
 import hashlib
-import json
 import os
 import queue
 import signal
 import statistics
-import subprocess
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 
+from demo_workers import say, start
 from torch_demo import hold_address
 
 from swarmfill.net.authority import throwaway_run
@@ -29,10 +27,6 @@ WORKERS = {
     "w2": (2, "tensors and experts in parallel", ["--tensor=2", "--expert=2"]),
 }
 VICTIM, WITNESS, REPLACEMENT = WORKERS
-
-
-def say(*news):
-    os.write(1, f"{json.dumps(news)}\n".encode())  # In one write, since the ranks share the pipe.
 
 
 def digest(weights):
@@ -81,31 +75,14 @@ def work():
 
 def launch(name, steps, folder, addresses, news, stack):
     ranks, _, layout = WORKERS[name]
-    command = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={ranks}"]
-    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    command += [Path(__file__).resolve(), "rank", f"--steps={steps}", *layout]
-    settings = os.environ | {
-        "OMP_NUM_THREADS": "1",
-        "GLOO_SOCKET_IFNAME": "lo",
+    program = [Path(__file__).resolve(), "rank", f"--steps={steps}", *layout]
+    settings = {
         "HF_HUB_OFFLINE": "1",
         "SWARMFILL_CREDENTIALS": str(folder),
         "SWARMFILL_LISTEN": addresses[name],
         "SWARMFILL_NEIGHBORS": ",".join(addresses[n] for n in WORKERS if n < name),
     }
-    errors = stack.enter_context(open(folder / "errors", "w"))  # noqa: SIM115
-    process = subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=errors, env=settings, cwd=folder
-    )
-    stack.callback(process.wait)
-    stack.callback(process.terminate)
-
-    def listen():
-        for line in process.stdout:
-            if line.startswith(b'["'):
-                news.put((name, json.loads(line)))
-        news.put((name, ["ended"]))
-
-    threading.Thread(target=listen, daemon=True).start()
+    start(name, ranks, program, folder, news, stack, settings, cwd=folder)
 
 
 def run(steps, folders, stack):

@@ -88,6 +88,17 @@ class Group:
         names, step = {f"w{each.number}" for each in workers}, max(each.step for each in workers)
         await self.until(lambda: all(w.step > step and w.contributors() == names for w in workers))
 
+    async def take_turns(self, twins):
+        """Two workers with one name are admitted in turn, until the later is told and killed."""
+        for turn in range(1, 5):
+            coming, going = twins[turn % 2], twins[1 - turn % 2]
+            assert not going.got(events.Twinned)
+            coming.service.submit(events.Admit())
+            await self.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
+            await self.until(lambda: not going.standing.member)  # noqa: B023
+        assert twins[1].got(events.Twinned) and not twins[0].got(events.Twinned)
+        twins[1].kill()
+
     async def found(self, size, reduction="mean", **terms):
         founder = self.add()
         founder.service.submit(events.Found(0, reduction, size, 1000, **terms))

@@ -6,7 +6,6 @@ import time
 import pytest
 
 import swarmfill
-from swarmfill.group import events
 from swarmfill.ops import wire
 from tests.group.rig import play as play
 from tests.ops.runs import run as run
@@ -51,14 +50,7 @@ def test_of_two_that_both_stay_the_later_is_told(play, place):
     async def story(group):
         workers = await group.found(3)
         twins = [workers[place], follow_as_namesake(group, workers[place], workers[1])]
-        for turn in range(1, 5):
-            coming, going = twins[turn % 2], twins[1 - turn % 2]
-            assert not going.got(events.Twinned)
-            coming.service.submit(events.Admit())
-            await group.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
-            await group.until(lambda: not going.standing.member)  # noqa: B023
-        assert twins[1].got(events.Twinned) and not twins[0].got(events.Twinned)
-        twins[1].kill()
+        await group.take_turns(twins)
         await group.train(workers)
 
     play(story)

@@ -171,14 +171,7 @@ def test_of_two_workers_with_one_name_the_later_is_told_however_slowly_they_take
     async def start_twin(group, workers):
         twins = [workers[2], group.add()]
         twins[1].follow(workers[0])
-        for turn in range(1, 5):
-            coming, going = twins[turn % 2], twins[1 - turn % 2]
-            assert not going.got(events.Twinned)
-            coming.service.submit(events.Admit())
-            await group.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
-            await group.until(lambda: not going.standing.member)  # noqa: B023
-        assert twins[1].got(events.Twinned) and not twins[0].got(events.Twinned)
-        twins[1].kill()
+        await group.take_turns(twins)
 
     play(story)
 

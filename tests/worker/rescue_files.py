@@ -1,8 +1,18 @@
 """Finds the rescue files that workers have left."""
 
+import pytest
+
 from swarmfill import checkpoint
 from swarmfill.checkpoint import file_format
 from swarmfill.worker.saving import rescue
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    folder.mkdir()
+    return folder
 
 
 def rescue_files(folder):

@@ -13,19 +13,12 @@ from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from tests.ports import free_address
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
+from tests.worker.rescue_files import folder as folder
 
 pytestmark = pytest.mark.timeout(120)
 
 VALUES = 1 << 15
 """Each array fills two blocks."""
-
-
-@pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
-    monkeypatch.setattr("tempfile.tempdir", None)
-    folder.mkdir()
-    return folder
 
 
 class Program:

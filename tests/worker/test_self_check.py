@@ -14,16 +14,9 @@ from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
 from tests.worker.flipping import Run, run  # noqa: F401
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
+from tests.worker.rescue_files import folder as folder
 
 pytestmark = pytest.mark.timeout(120)
-
-
-@pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
-    monkeypatch.setattr("tempfile.tempdir", None)
-    folder.mkdir()
-    return folder
 
 
 def rescued(folder):

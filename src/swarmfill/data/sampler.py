@@ -19,6 +19,7 @@ from swarmfill.data.settling import Settlement
 from swarmfill.data.sources import Declared, Source, whole
 from swarmfill.data.spans import Span
 from swarmfill.errors import ConfigError
+from swarmfill.ops.report import SourceShare
 from swarmfill.state import restoring
 from swarmfill.updates.results import Update
 
@@ -240,7 +241,7 @@ class Sampler:
         state = dict(self.state)
         return state["batch_size"], standing.total(state)
 
-    def progress(self) -> dict[str, standing.Progress]:
+    def progress(self) -> dict[str, SourceShare]:
         """By name, how far each source has come."""
         return standing.progress(dict(self._shown().state))
 

@@ -5,31 +5,12 @@ from __future__ import annotations
 import functools
 import math
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 from swarmfill.data import balance, catalog
 from swarmfill.data.catalog import Catalog
 from swarmfill.data.supply import Supply, dealt_in
-
-
-class Progress(NamedTuple):
-    """One source's."""
-
-    samples: int
-    """How many have been handed out or skipped, in all its epochs."""
-    epochs: float
-    """The same, in epochs."""
-    weight: float
-    """The share of the samples that it is meant to have now. It is 0 once it is used up."""
-    share: float
-    """The share that it has lately had."""
-    behind: int
-    """About how many more it would have given by now, had it always had its weight."""
-    labs: tuple[str, ...]
-    workers: int | None
-    """How many workers may read it and are not held back, if it belongs to some labs."""
-    is_open: bool
-    """The run cannot end without it."""
+from swarmfill.ops.report import SourceShare
 
 
 def is_done(state: Mapping[str, Any]) -> bool:
@@ -64,7 +45,7 @@ def total(state: Mapping[str, Any]) -> int | None:
     return min(filter(None, [found, state["samples"]]), default=None)
 
 
-def progress(state: Mapping[str, Any]) -> dict[str, Progress]:
+def progress(state: Mapping[str, Any]) -> dict[str, SourceShare]:
     supply = Supply(state)
     kept, count, reached = supply.catalog, supply.count_in_force, supply.reached()
     weights = [supply.weight(stream) for stream in supply.streams]
@@ -79,7 +60,8 @@ def progress(state: Mapping[str, Any]) -> dict[str, Progress]:
         weight = source.weight_at(count) if is_live else 0.0
         within = weight and weight / weights[source.stream]
         epoch, labs = source.epoch_at(position), kept.audiences[source.stream]
-        found[source.name] = Progress(
+        found[source.name] = SourceShare(
+            source.name,
             position,
             epoch.number + (position - epoch.start) / epoch.edition.length,
             weight and weight / all_weights,

@@ -26,8 +26,7 @@ class SourceWatch:
         if rank >= _REPORTERS:
             return ()
         if now - self._read_at >= _EVERY_S:
-            found = sampler.progress().items()
-            self._read_at, self._shares = now, tuple(SourceShare(n, *each) for n, each in found)
+            self._read_at, self._shares = now, tuple(sampler.progress().values())
             self._name_unread(now)
         return self._shares
 

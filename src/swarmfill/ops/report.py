@@ -22,17 +22,24 @@ class Learning(msgspec.Struct, frozen=True):
 
 
 class SourceShare(msgspec.Struct, frozen=True, array_like=True):
-    """How far one source of a mixture has come. `Sampler.progress` gives the same."""
+    """How far one source of a mixture has come."""
 
     name: str
     samples: int
+    """How many have been handed out or skipped, in all its epochs."""
     epochs: float
+    """The same, in epochs."""
     weight: float
+    """The share of the samples that it is meant to have now. It is 0 once it is used up."""
     share: float
+    """The share that it has lately had."""
     behind: int
+    """About how many more it would have given by now, had it always had its weight."""
     labs: tuple[str, ...]
     workers: int | None
+    """How many workers may read it and are not held back, if it belongs to some labs."""
     is_open: bool
+    """The run cannot end without it."""
 
 
 class Meters(msgspec.Struct, frozen=True):

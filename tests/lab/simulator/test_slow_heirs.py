@@ -46,6 +46,15 @@ def leave_and_kill(world, heirs):
     return max(each.step for each in leavers)
 
 
+def check_inheritance(world, heirs):
+    """The others leave and are killed, and the heirs go on from the last confirmed step."""
+    confirmed = leave_and_kill(world, heirs)
+    slow_down(world, heirs, 25.0)
+    take_steps(world, 3)
+    assert all(world.workers[name].step > confirmed for name in heirs)
+    assert not world.checker.recoveries
+
+
 @pytest.mark.parametrize("after_s", [0.0, 0.5, 2, 5, 9, 15.5, 17])
 @pytest.mark.parametrize(
     ("regions", "heirs"),
@@ -60,11 +69,7 @@ def leave_and_kill(world, heirs):
 def test_no_confirmed_step_is_lost_and_the_run_goes_on(regions, heirs, after_s):
     world = with_full_downlinks(regions, heirs)
     world.timeline.run(after_s)
-    confirmed = leave_and_kill(world, heirs)
-    slow_down(world, heirs, 25.0)
-    take_steps(world, 3)
-    assert all(world.workers[name].step > confirmed for name in heirs)
-    assert not world.checker.recoveries
+    check_inheritance(world, heirs)
 
 
 @pytest.mark.parametrize("after_s", [0.0, 2, 9])
@@ -92,11 +97,7 @@ def test_a_sum_that_has_stalled_is_not_confirmed_before_it_has_spread(regions, a
     world.network.blocked |= {pair for a in others for b in heirs for pair in ((a, b), (b, a))}
     slow_down(world, heirs, 0.002)
     world.timeline.run(after_s)
-    confirmed = leave_and_kill(world, heirs)
-    slow_down(world, heirs, 25.0)
-    take_steps(world, 3)
-    assert all(world.workers[name].step > confirmed for name in heirs)
-    assert not world.checker.recoveries
+    check_inheritance(world, heirs)
 
 
 @pytest.mark.parametrize("silent", [False, True])

@@ -1,10 +1,8 @@
-import contextlib
-
 import pytest
 
 
 @pytest.fixture(scope="session")
-def parent_with_tools():
+def parent_of_ranks():
     """The tools take seconds to import, and torchtitan must stay out of the other tests."""
     from tests.torch.connectors.tools import import_tools
     from tests.torch.nodes import parent_process
@@ -12,12 +10,3 @@ def parent_with_tools():
     with parent_process() as parent:
         parent.submit(import_tools).result()
         yield parent
-
-
-@pytest.fixture
-def lab(parent_with_tools, tmp_path, monkeypatch):
-    from tests.torch.nodes import Lab
-
-    monkeypatch.chdir(tmp_path)
-    with contextlib.closing(Lab(parent_with_tools, tmp_path)) as lab:
-        yield lab

@@ -12,7 +12,7 @@ from swarmfill.lab.simulator.sealing import Checking, Sealing
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.division import COMMON
 from swarmfill.worker.keeping import actions
-from swarmfill.worker.keeping.rules import Cause, Ending, Keeper, Steps
+from swarmfill.worker.keeping.rules import Cause, Ending, Keeper, Steps, carry_out
 
 T = TypeVar("T")
 
@@ -41,14 +41,7 @@ class Keeping:
         """For the judge only."""
 
     def run(self, steps: Steps[T]) -> T:
-        result = None
-        while True:
-            try:
-                action = steps.send(result)
-            except StopIteration as end:
-                value: T = end.value
-                return value
-            result = self._perform(action)
+        return carry_out(steps, self._perform)
 
     def keep(self, run: bytes | None) -> None:
         self._before_repair = self._held

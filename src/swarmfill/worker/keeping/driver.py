@@ -21,7 +21,7 @@ from swarmfill.worker import exits
 from swarmfill.worker.keeping import actions
 from swarmfill.worker.keeping.actions import Marks, Until
 from swarmfill.worker.keeping.arrays import Arrays
-from swarmfill.worker.keeping.rules import Steps
+from swarmfill.worker.keeping.rules import Steps, carry_out
 from swarmfill.worker.keeping.watch import Watch
 from swarmfill.worker.notice import Notice
 from swarmfill.worker.saving import backup, rescue
@@ -54,20 +54,14 @@ class Driver:
 
     def run(self, steps: Steps[T], is_stopping: bool = False) -> T:
         """A worker that `is_stopping` has an error to raise already, so it only logs another."""
-        result = None
-        while True:
-            try:
-                action = steps.send(result)
-            except StopIteration as end:
-                value: T = end.value
-                return value
-            try:
-                result = self._perform(action)
-            except Exception as error:
-                if not is_stopping:
-                    raise
-                log.error("This worker could not keep its state as it stopped: %r", error)
-                result = actions.Others() if isinstance(action, actions.Leave) else None
+        return carry_out(steps, self._attempt if is_stopping else self._perform)
+
+    def _attempt(self, action: actions.Action) -> object:
+        try:
+            return self._perform(action)
+        except Exception as error:
+            log.error("This worker could not keep its state as it stopped: %r", error)
+            return actions.Others() if isinstance(action, actions.Leave) else None
 
     # The events that need the lock.
 

@@ -43,6 +43,18 @@ _ACCEPTING = (
 _AGAIN = "A run from that does the step again, on top of the part that was done."
 
 
+def carry_out(steps: Steps[T], perform: Callable[[actions.Action], object]) -> T:
+    """Performs each action of an event, and sends it the result."""
+    result = None
+    while True:
+        try:
+            action = steps.send(result)
+        except StopIteration as end:
+            value: T = end.value
+            return value
+        result = perform(action)
+
+
 class Condition(Enum):
     """What the worker's arrays hold."""
 
