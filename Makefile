@@ -31,10 +31,12 @@ test-fast: .venv/.torch .venv/s3
 	$(BIN)/pytest -q -n $(FAST_JOBS) --dist worksteal $(addprefix --ignore=,$(SLOW_TESTS))
 
 # Every test and measurement that needs a GPU, in about three minutes. It uses $(PYTHON), which must
-# have this package, pytest, pytest-xdist, pytest-timeout, hypothesis, psutil and a PyTorch for CUDA.
+# have this package, pytest, pytest-xdist, pytest-timeout, hypothesis, psutil, the extra `transformers`
+# and a PyTorch for CUDA.
 gpu:
 	$(PYTHON) -c 'import torch; assert torch.cuda.is_available(), "PyTorch sees no GPU"'
 	$(PYTHON) -m pytest -q -n 6 tests/device tests/torch/test_group.py tests/torch/test_portable.py
+	$(PYTHON) -m pytest -q tests/torch/connectors/test_same_steps.py -k gpu
 	$(PYTHON) benchmarks/adapter/torch_gpu.py limits
 	$(PYTHON) benchmarks/adapter/torch_gpu.py join
 	$(PYTHON) benchmarks/adapter/torch_gpu.py join --model transformer

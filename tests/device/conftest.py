@@ -3,7 +3,7 @@
 import importlib.util
 import os
 
-from tests.torch.conftest import configs, one_thread  # noqa: F401
+from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
 
 
 def _has_device():

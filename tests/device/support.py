@@ -9,7 +9,7 @@ import torch
 from swarmfill.torch.device import devices
 
 if os.environ.get("STAND_IN"):
-    from tests.device.stand_in import PLACE, Memory
+    from tests.device.stand_in import PLACE, Bus, Memory
 else:
     PLACE = torch.device("cuda", 0)
 DEVICE = PLACE.type
@@ -26,6 +26,20 @@ def extra_memory():
     else:
         before = Memory.most = Memory.used
         yield lambda: Memory.most - before
+
+
+@contextlib.contextmanager
+def crossings():
+    """Without single numbers, such as the gradient's norm. Only the stand-in counts."""
+    if DEVICE == "cuda":
+        yield None
+        return
+    Bus.log, found = [], []
+    try:
+        yield found
+    finally:
+        found += (each for each in Bus.log if each.size_bytes > 8)
+        Bus.log = None
 
 
 def allocated_bytes():

@@ -1,6 +1,5 @@
 """What crosses the bus in a sync and in a join, when the outer state is on the host."""
 
-import contextlib
 import gc
 
 import pytest
@@ -9,7 +8,7 @@ from torch import nn
 
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.device import devices, ring
-from tests.device.support import DEVICE, PLACE, cuda_only
+from tests.device.support import DEVICE, PLACE, crossings, cuda_only
 
 stand_in_only = pytest.mark.skipif(DEVICE == "cuda", reason="only the stand-in counts its copies")
 VALUES, PARTS = 1 << 15, 4
@@ -19,19 +18,6 @@ def trainer(*dtypes):
     model = nn.ParameterList(torch.rand(VALUES).to(each) for each in dtypes).to(DEVICE)
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     return model, StreamingDiLoCo(model, optimizer, inner_steps=PARTS, overlap=0)
-
-
-@contextlib.contextmanager
-def crossings():
-    """Without single numbers, such as the gradient's norm."""
-    from tests.device.stand_in import Bus
-
-    Bus.log, found = [], []
-    try:
-        yield found
-    finally:
-        found += (each for each in Bus.log if each.size_bytes > 8)
-        Bus.log = None
 
 
 def steps(model, worker, count):

@@ -25,7 +25,7 @@ def run(*arguments, **environment):
     assert done.returncode == 0, (done.stdout + done.stderr)[-20_000:]
 
 
-@pytest.mark.parametrize("subject", ["store", "states", "flips", "ring"])
+@pytest.mark.parametrize("subject", ["store", "states", "flips", "ring", "ranks"])
 def test_on_a_stand_in(subject):
     run(f"tests/device/test_{subject}.py", STAND_IN="1")
 

@@ -60,3 +60,8 @@ def test_torchtitan(lab, ranks, layout):
 @pytest.mark.parametrize(("ranks", "options"), [(1, {}), (2, {}), (2, {"fsdp": True})], ids=str)
 def test_hugging_face(lab, ranks, options):
     assert_same(lab, ranks, "transformers", **options)
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
+def test_hugging_face_on_a_gpu(lab):
+    assert_same(lab, 1, "transformers", use_cpu=False)

@@ -144,11 +144,12 @@ class HuggingFace:
             "logging_steps": 1,
             "save_strategy": "steps" if swarm else "no",
             "train_sampling_strategy": "sequential",
+            "use_cpu": True,
         }
         if evaluate_every:
             arguments |= {"eval_strategy": "steps", "eval_steps": evaluate_every}
         args = transformers.TrainingArguments(
-            "out", use_cpu=True, report_to=[], disable_tqdm=True, **arguments | options
+            "out", report_to=[], disable_tqdm=True, **arguments | options
         )
         data = {"train_dataset": _data(Labelled, length, on_read), "eval_dataset": Labelled(BATCH)}
         make, own = (Trainer, {"swarm": swarm}) if swarm else (transformers.Trainer, {})

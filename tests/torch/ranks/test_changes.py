@@ -136,13 +136,13 @@ def outer_state_on_a_device():
     optimizer = torch.optim.SGD(model.parameters())
     from tests.device.stand_in import PLACE, Memory
 
-    with pytest.raises(swarmfill.ConfigError, match="With several ranks, outer_device"):
-        StreamingDiLoCo(model, optimizer, inner_steps=4, outer_device=PLACE)
-    return Memory.used
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=4, outer_device=PLACE)
+    return replica and Memory.used
 
 
-def test_an_outer_state_on_a_device_is_refused_with_several_ranks(lab):
-    assert lab.run(2, outer_state_on_a_device) == [0, 0]
+def test_only_rank_0_takes_room_on_the_outer_device(lab):
+    first, second = lab.run(2, outer_state_on_a_device)
+    assert first and not second
 
 
 def offloaded():

@@ -55,7 +55,7 @@ def spread_inner(team: Team, inner: Inner) -> Inner:
 class SpreadLive(Live):
     """A part passes through shared memory, where each rank reads or writes its own rows.
 
-    One that is not in the ring is copied to or from the window, which takes rank 0 far longer.
+    One that is not in the ring is copied to or from there, which takes rank 0 far longer.
     """
 
     def __init__(
@@ -74,17 +74,17 @@ class SpreadLive(Live):
         return self.ring
 
     def read(self, part: int, out: torch.Tensor) -> None:
-        self._move("read", part, name_of(out.dtype), slot := self._slot_of(out))
-        if slot is None:
-            copy_values(out, self._team.window(out.shape, out.dtype))
+        self._move("read", part, shared := self._place_for(out))
+        if shared is not out:
+            copy_values(out, shared)
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
-        changed = self._pass("read_changed", part, out)
-        out.copy_(self._team.window(out.shape, out.dtype))
+        changed = self._move("read_changed", part, shared := self._shared(out))
+        out.copy_(shared)
         return any(changed)
 
     def write(self, part: int, values: torch.Tensor) -> None:
-        self._pass("write", part, values)
+        self._move("write", part, self._shared(values))
 
     def write_landed(self, part: int, values: torch.Tensor, mirrored: bool) -> None:
         """Rank 0 fills one half of the window while the others still read the other half."""
@@ -95,22 +95,32 @@ class SpreadLive(Live):
             super().write(part, values)
 
     def add(self, part: int, values: torch.Tensor) -> None:
-        if (slot := self._slot_of(values)) is None:
-            self._pass("add", part, values)
+        if (slot := self._slot_of(shared := self._shared(values))) is None:
+            self._move("add", part, shared)
         else:
-            self._in_use.append(values)
-            self._order("add", part, name_of(values.dtype), slot)
+            self._in_use.append(shared)
+            self._order("add", part, name_of(shared.dtype), slot)
 
-    def _move(self, method: str, part: int, dtype: str, slot: int | None) -> list[Any]:
-        answers = self._ask(method, part, dtype, slot)
+    def _move(self, method: str, part: int, shared: torch.Tensor) -> list[Any]:
+        answers = self._ask(method, part, name_of(shared.dtype), self._slot_of(shared))
         self._in_use.clear()
         return answers
 
-    def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
-        if (slot := self._slot_of(values)) is None:
+    def _shared(self, values: torch.Tensor) -> torch.Tensor:
+        """These values, where every rank can read them."""
+        if (shared := self._place_for(values)) is not values:
             self._team.node.await_others()  # They may be reading the window.
-            copy_values(self._team.window(values.shape, values.dtype), values)
-        return self._move(method, part, name_of(values.dtype), slot)
+            copy_values(shared, values)
+        return shared
+
+    def _place_for(self, values: torch.Tensor) -> torch.Tensor:
+        """Their own slot, a pinned one for those of a device, or else the window."""
+        if self._slot_of(values) is not None:
+            return values
+        if not values.is_cpu and self.ring and (slot := self.ring.take()) is not None:
+            self._pin(slot)
+            return slot.view(values.dtype)[: len(values)]
+        return self._team.window(values.shape, values.dtype)
 
     def _slot_of(self, values: torch.Tensor) -> int | None:
         return self.ring.number_of(values) if self.ring else None

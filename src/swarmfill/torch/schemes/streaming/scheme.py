@@ -91,6 +91,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     With a GPU as `outer_device`, that state is kept, quantized, stepped and hashed there, and only
     an eighth of a sync's bytes cross the bus. Use it if a worker's one GPU has 6 bytes to spare for
     each parameter. It is not the default because many have not: see journal/state-on-a-gpu.md.
+    With several ranks it saves only host memory, since each part still passes through the host.
     """
 
     def __init__(
@@ -149,19 +150,16 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
         cut = params.values(), schedule.parts, self._inner.copies
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
-        is_on_host = torch.device(outer_device).type == "cpu"
-        if team and team.node.size > 1 and not is_on_host:
-            raise ConfigError(
-                "With several ranks, outer_device would move more over the bus than the host does, "
-                "and put the whole state on one GPU. Nothing was started. Leave it out."
-            )
+        place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._course = Course(self._samples_per_step, self._inner.recipes.end, inner_steps)
         self._reported = 0, 0
         """The samples that the group has reported, and this trainer's batches among them."""
-        self._synced = Synced(self._live.lengths, precision, rule, outer_device, self._dealer)
-        self._synced.ring = self._live.use_ring() if is_on_host else None
+        self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
+        is_on_host = torch.device(outer_device).type == "cpu"
+        ring = self._live.use_ring() if team or is_on_host else None
+        self._synced.ring = ring if is_on_host else None
         self._synced.outer = dict(self._named)
         self._synced.coarse = list(map(self._live.narrow, range(schedule.parts)))
         if precision is torch.float32:
