@@ -51,20 +51,21 @@ def with_a_standby(monkeypatch, **job):
     return refill
 
 
-@pytest.mark.parametrize(
-    ("neighbors", "update_kib", "most"),
-    [(None, 8, 0.1), (["w2"], 256, 0.14), (["spare"], 256, 0.1), (["spare", "w1"], 256, 0.1)],
-)
-def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors, update_kib, most):
-    """Through a far neighbor six of the 60 parts cross, or eight if another must name the standby.
-
-    None stands for a neighbor that knows of it.
-    """
+@pytest.mark.parametrize("update_kib", [8, 256])
+@pytest.mark.parametrize("neighbors", [["w0"], ["w1"], ["w2"], ["spare"], ["spare", "w1"]], ids=str)
+def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors, update_kib):
+    """The leader, another region's head and that head's child all know of it."""
     refill = with_a_standby(monkeypatch, update_bytes=update_kib << 10)
-    knowing = (n for n in refill.members if refill.world.workers[n].sidecar.donor.learners())
-    joiner = refill.world.join(Host("new", "z"), neighbors or [next(knowing)])
+    joiner = refill.world.join(Host("new", "z"), neighbors)
     refill.finish([joiner])
-    assert refill.crossings < most and "spare" not in joiner.pulls.pulled.witnesses
+    assert refill.crossings < 0.1 and "spare" not in joiner.pulls.pulled.witnesses
+
+
+def test_a_standby_that_has_gone_is_forgotten_everywhere(monkeypatch):
+    world = with_a_standby(monkeypatch).world
+    world.kill("spare", silent=True)
+    world.timeline.run(10)
+    assert not any(each.sidecar.donor.learners() for each in world.live())
 
 
 @pytest.mark.parametrize("first_share", [1, 0.005, 0.001])

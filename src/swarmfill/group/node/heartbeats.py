@@ -42,6 +42,14 @@ class _Shared:
     def learners(self) -> tuple[str, ...]:
         return self._context.learner_addresses()
 
+    def hears_of_learners(self, name: str) -> bool:
+        """A region's head has no parent, so the leader tells it."""
+        view, context = self._context.view, self._context
+        is_leader = view.proposer == context.me.name
+        return name in self.children or (
+            is_leader and name in view.ranked and not context.topology.parent(name)
+        )
+
 
 class Heartbeats:
     def __init__(self, context: Context, neighbors: Neighbors) -> None:
@@ -183,7 +191,7 @@ class Heartbeats:
             lab=context.lab,
             is_short=context.is_short,
             passed_over=shared.passed_over if replica.office else (),
-            learners=shared.learners if peer.name in shared.children else (),
+            learners=shared.learners if shared.hears_of_learners(peer.name) else (),
             link_times=context.link_times.report(below) if upward else {},
         )
 
