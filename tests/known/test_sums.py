@@ -1,11 +1,15 @@
 """Known faults of sums in stripes. Each test asks for what would be right."""
 
+import statistics
+
 import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
+from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import view
+from tests.lab.simulator.staging import gaps_s, group, take_steps, view
+from tests.lab.simulator.stripes import REGIONS
 
 
 def known(reason):
@@ -47,3 +51,17 @@ def test_a_holder_with_a_thin_link_that_takes_the_lead_does_not_set_the_pace():
         before = len(world.ledger.contributors)
         world.timeline.run(15)
         assert len(world.ledger.contributors) - before >= 0.9 * 15 / 0.4
+
+
+@known("journal/bugs/deposits-slow-short-steps.md")
+def test_deposits_make_steps_a_fifth_shorter(monkeypatch):
+    def usual_step_s(gives_early):
+        job = {"striped": True, "update_bytes": 100 << 20, "step_s": 0.01}
+        take_steps(world := group(REGIONS, gives_early=gives_early, **job), 30)
+        return statistics.mean(gaps_s(world, 18))
+
+    def reliably(serial, step):
+        return model.deposit(model.contribution(serial, step, ""))
+
+    monkeypatch.setattr(model, "early_deposit", reliably)
+    assert usual_step_s(True) < 0.8 * usual_step_s(False)

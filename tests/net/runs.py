@@ -6,6 +6,7 @@ import ssl
 import pytest
 
 from swarmfill import _native
+from swarmfill.errors import CredentialsError
 from swarmfill.net.authority import Authority
 from swarmfill.net.signatures import Subject
 
@@ -44,6 +45,14 @@ def accept(server, client_context):
         session.open(up.read())
         down.write(session.output())
     return server.identify(session)
+
+
+@contextlib.contextmanager
+def refusal():
+    """The peer's certificate is judged and refused. No other failure of a handshake will do."""
+    with pytest.raises((_native.TlsError, CredentialsError)) as raised:
+        yield
+    assert isinstance(raised.value, CredentialsError) or raised.value.errno
 
 
 def showing(folder=None):

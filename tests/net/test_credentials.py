@@ -9,18 +9,22 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.x509.oid import NameOID
 
-from swarmfill._native import TlsError
+from swarmfill._native import Session, TlsError
 from swarmfill.errors import CredentialsError
 from swarmfill.net import authority, signatures, signing
 from swarmfill.net.authority import Authority
-from swarmfill.net.credentials import Credentials
+from swarmfill.net.credentials import EXPIRED, Credentials
 from swarmfill.net.revocation import Revocations
-from tests.net.runs import Run, accept, showing
+from tests.net.runs import Run, accept, refusal, showing
 from tests.net.runs import run as run
 
 
 def test_workers_of_different_labs_know_each_other(run):
     a, b = (Credentials.load(run.worker(*each)) for each in [(run.oslo, "a"), (run.lima, "b")])
+    client, server = Session(b.trust, False), Session(a.trust, True)
+    for listener, speaker in (client, server), (server, client), (client, server), (server, client):
+        listener.open(speaker.output())
+    assert (a.identify(server), b.identify(client)) == (b.identity, a.identity)
     assert accept(a, showing(b.folder)) == b.identity
     assert (b.name, b.lab) == ("lima/b", "lima")
     keys = list(run.folder.rglob("*.key"))
@@ -52,7 +56,7 @@ def test_a_lab_cannot_sign_for_a_name_outside_its_own(run, subject):
     draft = signing.draft(name, run.oslo.certificate.subject, key, run.oslo.key, until, None)
     chain = [draft.sign(run.oslo.key, hashes.SHA256()), run.oslo.certificate]
     (folder / "worker.pem").write_bytes(signing.bundle(chain))
-    with pytest.raises((TlsError, CredentialsError)):
+    with refusal():
         accept(Credentials.load(run.worker(run.root, "a")), showing(folder))
 
 
@@ -104,8 +108,9 @@ def test_an_expired_certificate_is_refused_at_both_ends(run):
     old = run.worker(run.oslo, "old", days=-1)
     with pytest.raises(CredentialsError, match="has expired"):
         Credentials.load(old)
-    with pytest.raises(TlsError, match="expired"):
+    with pytest.raises(TlsError, match="expired") as raised:
         accept(Credentials.load(run.worker(run.oslo, "a")), showing(old))
+    assert raised.value.errno == EXPIRED
 
 
 def test_only_the_run_or_a_workers_own_lab_can_revoke_it(run):

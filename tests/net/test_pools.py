@@ -13,7 +13,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.x509.oid import NameOID
 
-from swarmfill._native import TlsError
 from swarmfill.errors import CredentialsError
 from swarmfill.net import authority, signatures, signing
 from swarmfill.net.authority import Authority
@@ -21,7 +20,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Role
 from swarmfill.net.signatures import Subject
 from swarmfill.ops import trust, wire
-from tests.net.runs import accept, showing
+from tests.net.runs import accept, refusal, showing
 from tests.net.runs import run as run
 
 ID = "0123456789abcdef"
@@ -97,7 +96,7 @@ def test_a_pool_speaks_for_no_other_name(run, subject, is_proxy):
     own = accept(server, forged(run, *pool, f"O=oslo,OU=pool,CN=spot,CN={ID}", True))
     assert own.name == f"oslo/spot+{ID}"
     assert own.expires_at_s == Credentials.load(run.folder / "spot").identity.expires_at_s
-    with pytest.raises((TlsError, CredentialsError)):
+    with refusal():
         accept(server, forged(run, *pool, subject, is_proxy))
 
 
@@ -116,7 +115,7 @@ def test_only_a_pool_can_make_instances_and_it_is_none_itself(run):
         forged(run, *observers, f"O=oslo,OU=pool,CN=eyes,CN={ID}", True),
         forged(run, instance.chain, instance.key, sibling, True),
     ]:
-        with pytest.raises((TlsError, CredentialsError)):
+        with refusal():
             accept(server, context)
     assert instance_of(run.folder / "eyes").role is Role.OBSERVER
 

@@ -45,11 +45,11 @@ class Fate:
 class Story(Group):
     """Mishaps come for a while. Then the run must end, with each sample once in each weight."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, most_samples=120, most_epochs=2, most_workers=4):
         self.dice = dice = random.Random(seed)
         self.seed, self.seen, self.failures = seed, collections.Counter(), collections.Counter()
-        self.length, self.epochs = dice.randint(10, 120), dice.randint(1, 2)
-        self.size, self.deals = dice.randint(1, 4), dice.random() < 0.85
+        self.length, self.epochs = dice.randint(10, most_samples), dice.randint(1, most_epochs)
+        self.size, self.deals = dice.randint(1, most_workers), dice.random() < 0.85
         super().__init__(self._schedule(), self._sampler(), {"a": 5, "b": 7})
         rare = [dice.randrange(self.length) if dice.random() < 0.08 else -1 for _ in range(4)]
         self.unread, self.spoiling, self.ruining, self.large = rare if self.deals else [-1] * 4

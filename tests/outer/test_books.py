@@ -29,6 +29,11 @@ def test_each_sample_reaches_each_weight_once(seed):
     Story(seed).play()
 
 
+@pytest.mark.parametrize("seed", range(100, 130))
+def test_so_it_does_in_a_longer_run_of_more_workers(seed):
+    Story(seed, most_samples=400, most_epochs=3, most_workers=6).play()
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_each_sample_of_a_changing_mixture_reaches_each_weight_once_and_stays_in_its_lab(seed):
     MixedStory(seed).play()

@@ -1,7 +1,6 @@
 """`swarmfill hold` and `swarmfill.follow`, on running groups."""
 
 import contextlib
-import functools
 import itertools
 import re
 import signal
@@ -15,7 +14,7 @@ import swarmfill
 from swarmfill.outer.holder import Holder
 from swarmfill.torch import DiLoCo
 from swarmfill.transfer import Puller
-from swarmfill.transfer.fetch import puller
+from swarmfill.transfer.fetch.roster import SOURCE_BYTES
 from tests.cli.site import eventually
 from tests.outer.holding import Model, Run, build, kill
 from tests.torch.conftest import one_thread as one_thread
@@ -68,13 +67,19 @@ def test_stable_holders_keep_the_run_alive_when_every_worker_dies(run):
 
 
 def test_a_joiner_finds_a_holder_that_it_was_not_given(run, monkeypatch):
+    class Larger(Model):
+        """Its state is just large enough to pay for a second source."""
+
+        def __init__(self):
+            super().__init__()
+            self.more = torch.nn.Parameter(torch.randn(SOURCE_BYTES // 4), requires_grad=False)
+
+    monkeypatch.setattr("tests.outer.holding.Model", Larger)
     founder = run.trainer("w0")
     run.holder("h0", "w0")
     founder.train()
     dialled, dial = [], Puller._dial
     monkeypatch.setattr(Puller, "_dial", lambda self, at: dialled.append(at) or dial(self, at))
-    # A state as small as this one would not pay for a second source.
-    monkeypatch.setattr(puller, "Terms", functools.partial(puller.Terms, source_bytes=1))
     run.trainer("w1", "w0").train()
     assert run.addresses["h0"] in {each.partition("#")[0] for each in dialled}
 

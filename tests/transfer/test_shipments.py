@@ -283,11 +283,16 @@ def test_traffic_on_a_far_faster_link_holds_no_blocks_up():
         _native.set_pace(0)
 
 
-def first_to_land(outlet, target):
-    """One slow stream keeps to the order."""
+def assert_the_second_goes_first(outlet, target):
+    """One slow stream keeps to the order, so no byte of shard 0 comes before all of shard 1."""
+
+    def is_full():
+        has_begun, is_due = target.left[0] < len(OTHER), target.left[1]  # Read in this order.
+        assert not (has_begun and is_due)
+        return target.is_full()
+
     outlet.steer(len(CONTENT), 1, 20e6)
-    wait_until(lambda: not all(target.left))
-    return 1 if target.left[1] == 0 else 0
+    wait_until(is_full)
 
 
 def test_a_remainder_goes_first_and_without_the_blocks_that_have_come(ends):
@@ -299,8 +304,7 @@ def test_a_remainder_goes_first_and_without_the_blocks_that_have_come(ends):
     ship(outlet, OTHER, 1)
     have = b"".join(LANDED if come else bytes(16) for come in target.sink.arrived(1))
     ship(outlet, CONTENT, 2, shard=1, theirs=have)
-    assert first_to_land(outlet, target) == 1
-    wait_until(target.is_full)
+    assert_the_second_goes_first(outlet, target)
     assert target.content == OTHER + CONTENT
     assert (counters(inlet).wasted_bytes, counters(inlet).kept_bytes) == (0, 0)
 
@@ -311,7 +315,7 @@ def test_an_older_step_goes_first(ends):
     outlet.steer(0, 1, 0.0)
     ship(outlet, OTHER, step=STEP + 1)
     ship(outlet, CONTENT, 1, shard=1)
-    assert first_to_land(outlet, target) == 1
+    assert_the_second_goes_first(outlet, target)
 
 
 @pytest.mark.parametrize("sender_dials", [False, True])

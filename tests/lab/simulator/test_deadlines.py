@@ -79,6 +79,12 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
         costs_only_its_own_work(world, fault, 20)
 
 
+def test_a_black_hole_into_a_region_costs_only_its_own_work():
+    """An overlap of 8 is too short for that, which `known/test_sums.py` shows."""
+    with run(sync_bytes=300_000) as world:
+        assert costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
+
+
 def test_under_two_cuts_the_region_that_cannot_count_is_named_with_both_routes():
     def story():
         with run("abcd" * 2, overlap=33) as world:

@@ -188,13 +188,13 @@ def test_a_bridge_is_given_up_once_the_routes_are_back():
 
 
 def test_regions_that_cannot_reach_each_other_exchange_no_stripes(monkeypatch):
-    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))  # A second guard.
-
     def story():
         world = seated("aaabbbcdd", striped=True)
         cut(world, "ab")
         assert longest_gap_s(world, 15) < 3 and world.whole()
 
+    story()
+    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))  # A second guard.
     assert_needs_its_rule(story, detours, "parted_regions", lambda _: [])
 
 

@@ -159,7 +159,8 @@ def an_overlapped_sum_closes_without_an_owner_that_has_slowed():
     step, node = view(world).step, world.workers["w3"].sidecar.node
     run_briskly_until(world, lambda: node.view.step == step and node.exchange)
     world.timeline.run(3.2)
-    assert not (node.exchange and node.exchange.contribution)
+    if exchange := node.exchange:  # It goes on receiving, but nothing depends on it.
+        assert not exchange.contribution and "w3" not in exchange.owners
     take_steps(world, 3)
     assert all(contributors(world, step + n) == {*world.workers} - {"w3"} for n in (1, 2))
 

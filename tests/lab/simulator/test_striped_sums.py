@@ -234,12 +234,12 @@ def test_an_owner_that_dies_after_the_proposal_leaves_nobody_without_the_update(
 
 
 def test_a_member_whose_copy_crawls_is_not_waited_for(monkeypatch):
-    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))  # A second guard.
-
     def story():
         world, step, _ = last_stripes_are_late(60, gbps=0.05)
         assert contributors(world, step + 1) == EVERYBODY - {"w4"}
 
+    story()
+    monkeypatch.setattr(Deadlines, "overdue", lambda *_: Overdue([], []))  # A second guard.
     assert_needs_its_rule(story, context, "_COPY_S", math.inf)
 
 
