@@ -174,8 +174,17 @@ def test_a_recovered_run_remembers_the_root_that_it_began_from():
     assert keeps_its_first_state(world) and world.workers["w0"].life.pulls == 1
 
 
+def test_the_last_copy_keeps_its_seal_through_a_recovery_and_puts_one_bit_back():
+    world = recovered_beside([])
+    said, step = listen(world), view(world).step
+    world.timeline.run(8)
+    assert said("puts a flipped bit back") and keeps_its_first_state(world)
+    assert not world.checker.runs[view(world).run].updates[step + 1][0]
+
+
 def test_the_last_copy_stops_the_run_if_it_is_known_to_have_flipped():
     world = recovered_beside([])
+    world.workers["w0"].flip_bit(mask=4)  # Two bits cannot be put back.
     said, step = listen(world), view(world).step
     world.timeline.run(8)
     assert said("fails")[0] == "w0" and not world.checker.runs[view(world).run].updates.get(

@@ -10,7 +10,6 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.sealing import Checking, Sealing
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.transfer.division import COMMON
 from swarmfill.worker.keeping import actions
 from swarmfill.worker.keeping.rules import Cause, Ending, Keeper, Steps, carry_out
 
@@ -80,7 +79,7 @@ class Keeping:
         worker = self._worker
         match action:
             case actions.SetAside():
-                self._backup = self._held, worker.seals.set_aside()
+                self._backup = self._held, self._sealing.set_aside()
             case actions.PutBack(step=step):
                 self._put_back(step)
                 return True
@@ -116,7 +115,6 @@ class Keeping:
         worker.state_reader.tracker.unloaded()
         self._sealing.clear()
         put_back_seals()
-        worker.seals.verify([COMMON])  # The model guards it too, and each seal renews it.
         self._world.checker.parts.ended(worker)
         self._world.checker.reverted(worker)
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from swarmfill.lab.simulator import model
@@ -25,6 +25,17 @@ class Sealing:
         self._world, self._worker, self.seals = world, worker, Seals()
         self._touched: set[int] = set()
         self.seals.bind(self)
+        self.whole: model.Blocks = ()
+        """The state that was last sealed whole, of which it keeps each block's hash."""
+
+    def set_aside(self) -> Callable[[], None]:
+        whole, put_seals_back = self.whole, self.seals.set_aside()
+
+        def put_back() -> None:
+            self.whole = whole
+            put_seals_back()
+
+        return put_back
 
     def clear(self) -> None:
         self.seals.clear()

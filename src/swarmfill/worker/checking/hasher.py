@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from concurrent.futures import Future
 
 from swarmfill import shortage
@@ -78,9 +78,14 @@ class Hasher:
         """The tensors that are not as they were under `seal`, if that is known. For any thread."""
         return sealed.changed_in(blocks_of(capture)) if (sealed := self._blocks(seal)) else ()
 
-    def forget(self) -> None:
-        """Another state has been put in the place of the one that was hashed."""
-        self._recent, self._sealed_blocks, self._constants = (), None, {}
+    def set_aside(self) -> Callable[[], None]:
+        """Goes with a copy of the state. Gives what to call once that copy has been put back."""
+        known = self._recent, self._sealed_blocks, self._constants
+
+        def put_back() -> None:
+            self._recent, self._sealed_blocks, self._constants = known
+
+        return put_back
 
     def undo_flip(self, state: State) -> None:
         if self._sealed_blocks:

@@ -45,11 +45,16 @@ class Sealing:
         self._touched: set[int] = set()
         self._overwritten: Remains | None = None
         self.seals.bind(self._part_groups)
-        self.put_back: Callable[[], None] = self.seals.clear
-        """Restores the old seals, once the backup from before a load has been put back."""
+        self._put_seals_back: Callable[[], None] = self.seals.clear
 
     def set_aside(self) -> None:
-        self.put_back = self.seals.set_aside()
+        self._put_seals_back = self.seals.set_aside()
+
+    def put_back(self, step: int) -> None:
+        """The backup from before a load has been put back. It is never sealed anew."""
+        self._part_groups.look(step)
+        self._touched, self._overwritten = set(), None
+        self._put_seals_back()
 
     def before_load(self) -> None:
         self._overwritten = self.remains()

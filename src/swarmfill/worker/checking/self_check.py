@@ -7,7 +7,7 @@ the plain values are free: see journal/one-rule-for-changes.md.
 
 from __future__ import annotations
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -107,9 +107,14 @@ class SelfCheck:
         self._spoiled = self._lent = False
         self._tensors = ()
 
-    def restart(self) -> None:
-        """A run starts from this step, and its log says which root is right."""
-        if not self.parts:
+    def set_aside(self) -> Callable[[], None]:
+        """Goes with a copy of the state. Gives what to call once that copy has been put back."""
+        known = vars(self) | {"_earlier": [*self._earlier]}
+        return lambda: vars(self).update(known)
+
+    def restart(self, logged: bytes) -> None:
+        """A run starts from this state, which an operator may have chosen in spite of its seal."""
+        if not self.parts and (logged != self._seal or self._spoiled or not logged):
             self._forget()
             self._spoiled = False
 

@@ -78,7 +78,7 @@ class Arrays:
         exact = self._versioning.exact
         self.sealing = Sealing(state, self._versioning, self.pulls) if exact else None
         self.keeper = Keeper(life, exact, rescue.series_of(life.name))
-        self._backup: tuple[Backup, Versions] | None = None
+        self._backup: tuple[Backup, Versions, Callable[[], None]] | None = None
         with contextlib.ExitStack() as stack:
             stack.callback(saver.withdraw)
             self.reader = StateReader(
@@ -209,21 +209,21 @@ class Arrays:
         self.keeper.loading()
 
     def set_aside(self) -> None:
-        self._backup = Backup(self.state), self._versioning.versions
+        self._backup = Backup(self.state), self._versioning.versions, self.hasher.set_aside()
         if self.sealing:
             self.sealing.set_aside()
 
     def put_back(self, step: int) -> bool:
         assert self._backup
-        backup, versions = self._backup
+        backup, versions, put_hashes_back = self._backup
         self.withdraw()
-        self.hasher.forget()
         if not backup.put_back(self.state):
             return False
         self._versioning.loaded(step, versions)
         self.pulls.hashes = {}
+        put_hashes_back()
         if self.sealing:
-            self.sealing.put_back()
+            self.sealing.put_back(step)
         return True
 
     def drop_backup(self) -> None:

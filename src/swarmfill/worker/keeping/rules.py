@@ -115,6 +115,8 @@ class _Kept:
     """None unless it is verified."""
     is_outvoted: bool
     is_copied: bool = False
+    put_seal_back: Callable[[], object] = bool
+    """The seal goes wherever the copy goes, since a new one would vouch for any damage."""
     is_back: bool = False
     """It has been put back, and is kept until it is published again."""
 
@@ -191,7 +193,7 @@ class Keeper:
         """An update or a pull is about to write to the arrays."""
         if (kept := self._kept) and not kept.is_copied:
             yield actions.SetAside()
-            kept.is_copied = True
+            kept.is_copied, kept.put_seal_back = True, self._life.check.set_aside()
 
     def applying(self, stepped: events.Stepped) -> None:
         partings = (stepped.farewells.get(name) for name in stepped.departed)
@@ -251,6 +253,7 @@ class Keeper:
             if not (yield actions.PutBack(kept.step)):
                 return False
             self.loaded(kept.step)
+            kept.put_seal_back()
             kept.is_copied = False
             yield actions.Drop()
         kept.is_back = True
@@ -401,7 +404,7 @@ class Keeper:
     def _keep_disputed(self, is_undone: bool) -> Steps[None]:
         if self._is_guarded and not (yield actions.IsSound()):
             return  # It is written once it has closed, with its damage marked.
-        if self._life.check.changed and not (self._is_guarded or is_undone):
+        if self._life.check.changed and not self._is_guarded:
             yield from self._keep_suspect()
         elif self._life.held or is_undone:
             yield Write(_DISPUTED, Until.REMOVED, self._disputes)

@@ -52,10 +52,10 @@ class Auditing:
     def note_check(self) -> None:
         """Keeps what is known of the offered copy with it, since a repair forgets the rest."""
         life = self._life
-        lineage, seal = life.verification.lineage, b"" if life.check.parts else life.check.root
+        lineage = life.verification.lineage
         disputes = life.verification.disputes or (lineage.changed and lineage.guarded)
         if copy := life.custody.offered:
-            life.custody.offered = copy._replace(disputes=disputes, seal=lineage.seal or seal)
+            life.custody.offered = copy._replace(disputes=disputes)
 
     def _is_dear(self) -> Flow[bool]:
         """Whether a check of the state takes a noticeable time."""

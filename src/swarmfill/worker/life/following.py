@@ -73,7 +73,7 @@ class Following:
                     )
                     life.verification.founded(life.step)
                     if life.run is not None:  # A founder has taken its root already.
-                        life.check.restart()
+                        life.check.restart(news.logged)
                         # Copies that were frozen for joiners may be older than the chosen state.
                         yield effects.Withdraw()
                         offer = effects.Withhold if life.check.broken else effects.Publish

@@ -115,7 +115,6 @@ class Joining:
         life.is_verified, life.verified_step, life.standing = False, None, None
         life.forget_news()
         life.is_cleared, life.custody.offered = False, None
-        life.check.loaded()
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
             yield effects.Tell(events.Reloading())
@@ -130,6 +129,7 @@ class Joining:
         )
         life.pulls += 1
         self._require_going(loaded)
+        life.check.loaded()  # No sooner, since a pull that is refused leaves the old state.
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
         life.trained_step = 0
         life.verification.copied(life.step, loaded.witnesses)

@@ -104,9 +104,9 @@ class Repairing:
     def _revert(self) -> Flow[bool]:
         life = self._life
         if kept := (yield from life.custody.revert()):
-            life.loaded = None
-            life.check.loaded()
-            yield from life.check.seal(parts_only=True)
+            life.loaded, seal = None, b"" if life.check.parts else life.check.sealed_root
+            yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes, seal))
+            yield effects.Publish(kept.step)
             life.step = kept.step if kept.run == life.run else 0
         return kept is not None
 
@@ -136,7 +136,6 @@ class Repairing:
         loaded_step = min(life.loaded.step, life.step) if life.loaded else life.step
         life.loaded, life.is_verified = effects.Loaded(life.run or b"", loaded_step, None), True
         life.verification.copied(life.step)
-        life.check.restart()
         life.forget_news()
         yield effects.Rejoin(life.run or b"", life.step, sources)
         yield from self._require_chosen_state()
@@ -155,7 +154,10 @@ class Repairing:
             raise JoinRefused("the worker that the run was recovered from has gone")
         standings = (news for news in life.news if isinstance(news, events.Standing))
         chosen = next((each.logged for each in standings if each.step == life.step), b"")
-        if not chosen or life.check.damage or (yield from life.check.hash()) == chosen:
+        if not chosen or life.check.damage:
+            return
+        if (yield from life.check.hash(fresh=not life.check.parts)) == chosen:
+            life.check.restart(chosen)
             return
         yield effects.Rescue(f"The run was recovered from another state of step {life.step}")
         raise life.count_mismatch("its state is not the one that the run was recovered from")

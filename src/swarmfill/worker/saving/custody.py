@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Generator
 from typing import Any, NamedTuple
 
-from swarmfill.group import events
 from swarmfill.worker import effects
 
 _Flow = Generator[effects.Effect, Any, None]
@@ -18,8 +17,6 @@ class Copy(NamedTuple):
     """False while a copy from before a recovery replays the new run, and has yet to match it."""
     disputes: bool = False
     """It differs from a root in the log, or has changed though no program could do that."""
-    seal: bytes = b""
-    """The root that it had when it was last hashed whole at this step."""
 
 
 class Custody:
@@ -51,10 +48,8 @@ class Custody:
             yield effects.Discard()
 
     def revert(self) -> Generator[effects.Effect, Any, Copy | None]:
-        """Offers the state from before the repair again, if there is one."""
+        """Takes the state from before the repair back, with its seal, if there is one."""
         if not (kept := self.kept) or not (yield effects.Revert()):
             return None
         self._keeping, self.kept, self.offered = False, None, kept
-        yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes, kept.seal))
-        yield effects.Publish(kept.step)
         return kept
