@@ -264,7 +264,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
 | 2 | [`recover` and `pull` took a last survivor's flipped state, although its own seal contradicted it](last-survivor-contradicts-its-seal.md) | Fixed |
 | 2 | [`recover` and `pull` took a standby's suspect copy in silence, once the members had died](suspect-standby-passes-for-sound.md) | Fixed |
-| 2 | [`recover` can start from a copy whose bit flipped during a failed repair](put-back-copy-hides-a-flip.md) | Open |
+| 2 | [`recover` can start from a copy whose bit flipped during a failed repair](put-back-copy-hides-a-flip.md) | Fixed |
 | 2 | [`recover` took a newcomer whose `apply` had never been compared](recover-takes-an-untried-apply.md) | Fixed |
 | 3 | [A `Replica` with a flipped bit slows a pull, or ends a join, while it evaluates](busy-flipped-donor-gives-no-root.md) | Open |
 | 3 | [A changed worker whose only donor left waited for good](changed-worker-waits-for-a-donor-that-left.md) | Fixed |
