@@ -2,6 +2,7 @@
 
 import itertools
 
+import msgspec
 import pytest
 
 from swarmfill.errors import CredentialsError, JoinRefused, NotReproducible, WorkerClosed
@@ -48,6 +49,23 @@ def test_a_checked_joiner_takes_its_seal_while_the_group_votes(standby):
     world.run(life.join(standby))
     order = [type(getattr(effect, "command", effect)) for effect in world.seen]
     assert (events.Admit in order[: order.index(effects.Seal)]) != standby
+
+
+@pytest.mark.parametrize("has_started", [True, False])
+def test_one_that_is_admitted_during_its_seal_waits_for_the_start_and_notes_the_phase(has_started):
+    def seal(_):
+        world.news = [msgspec.structs.replace(standing(5), started=has_started)]
+
+    def receive(effect):
+        if effect.timeout_s is None and not world.news:
+            return [standing(5)]
+        return World.receive(world, effect)
+
+    world, life = RollingWorld(), Life()
+    world.check = lambda effect: None if world.news else effects.Checked(True)
+    world.fetch, world.seal, world.receive = lambda effect: None, seal, receive
+    world.run(life.join())
+    assert life.standing.started and effects.Clock("admit") in world.seen
 
 
 def test_a_replay_that_gives_other_bytes_is_never_admitted():

@@ -33,6 +33,8 @@ class Joining:
         self._following = following
         self._verifying = verifying
         self._is_entering = False
+        self._has_asked_early = False
+        """It has asked for admission, and has yet to go through `admit`."""
         self.moved: effects.Checked | None = None
         """What has vouched for the early copy that the state now holds."""
 
@@ -186,6 +188,7 @@ class Joining:
             # The witnesses have vouched for this state, so its seal is taken while the group votes.
             yield effects.Tell(events.Applied(life.step))
             yield effects.Tell(events.Admit())
+            self._has_asked_early = True
         yield from self._verifying.accept_copy()
 
     def _require_going(self, answer: T) -> T:
@@ -196,11 +199,15 @@ class Joining:
             raise Reload(answer.reason)
         return answer
 
+    @property
+    def _is_in(self) -> bool:
+        return self._life.member and not self._has_asked_early
+
     def catch_up(self, admit: bool) -> Flow[None]:
         life = self._life
         if admit and life.is_cleared:  # One last update is applied while the group votes.
             yield from self._following.take_up_to_update()
-            if life.backlog <= 1 and not (life.member or life.verification.disputes):
+            if life.backlog <= 1 and not (self._is_in or life.verification.disputes):
                 yield effects.Clock("replay")
                 yield from self.admit()
         while True:
@@ -210,7 +217,7 @@ class Joining:
             finally:
                 life.is_replaying = False
             yield from self._verifying.verify()
-            if life.member or not admit:
+            if self._is_in or not admit:
                 return
             yield from self.admit()
 
@@ -239,7 +246,7 @@ class Joining:
                 return
 
     def admit(self) -> Flow[None]:
-        life = self._life
+        life, self._has_asked_early = self._life, False
         yield effects.Tell(events.Admit())
         yield from self._following.until(lambda: life.member, PATIENCE_S)
         yield from self._following.until(lambda: bool(life.standing and life.standing.started))
