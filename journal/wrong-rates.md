@@ -32,7 +32,7 @@ to check only a worker's first step against the highest rate that the run has ha
 ## The fourth: compute it again
 
 No rule on sizes or rates can tell a faulty worker from a rare sample. A second worker can: if it trains on the same batches and gets an ordinary offer, the first
-was at fault. So the size only raises the question, and a wrong suspicion costs one worker's round. The rule is `judge` in `outer/screening.py`, a pure function
+was at fault. So the size only raises the question, and a wrong suspicion costs one worker's round. The rule is `judge` in `outer/judging.py`, a pure function
 of the notes and a little replicated memory, for one part at a time.
 
 The sum is made on the way, so no member sees a single offer. Each worker therefore declares its offer's size, and `apply` discards a sum that holds an outsized one.

@@ -2,7 +2,8 @@
 
 import pytest
 
-from swarmfill.outer.screening import Claim, Memory, Offered, judge
+from swarmfill.outer.judging import judge
+from swarmfill.outer.screening import Claim, Memory, Offered
 
 PARTS = 6
 PASTS = {

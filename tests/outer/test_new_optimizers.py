@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from swarmfill.outer.screening import History, Memory, Offered, judge
+from swarmfill.outer.judging import judge
+from swarmfill.outer.screening import History, Memory, Offered
 
 ROUND = 12
 

@@ -9,7 +9,7 @@ import pytest
 
 from swarmfill.data.ledger import Ledger
 from swarmfill.data.lending import Report
-from swarmfill.outer import notes, screening
+from swarmfill.outer import judging, notes
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.screening import Claim, Offered
 from swarmfill.state import codec
@@ -38,7 +38,7 @@ def test_a_story_has_the_same_states_without_the_short_cuts(kind, seed, monkeypa
     caplog.set_level(logging.ERROR, "swarmfill")
     expected = states(kind, seed)
     monkeypatch.setattr(Ledger, "advance", lambda *_: None)
-    monkeypatch.setattr(screening, "_steady", lambda *_: {})
+    monkeypatch.setattr(judging, "_steady", lambda *_: {})
     assert states(kind, seed) == expected
 
 

@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmfill.outer.screening import Claim, History, Memory, Offered, Standing, ceiling, judge
+from swarmfill.outer.judging import judge
+from swarmfill.outer.screening import Claim, History, Memory, Offered, Standing, ceiling
 
 PARTS = 4
 

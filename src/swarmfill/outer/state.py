@@ -18,6 +18,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.outer import buffers, last_word, stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
+from swarmfill.outer.judging import judge
 from swarmfill.outer.momentum import for_group
 from swarmfill.outer.notes import notes_of
 from swarmfill.outer.outcome import Outcome, Sync
@@ -31,7 +32,7 @@ from swarmfill.outer.passes import (
     blocks_in,
     row_bytes,
 )
-from swarmfill.outer.screening import Memory, announce, ceiling, judge
+from swarmfill.outer.screening import Memory, announce, ceiling
 from swarmfill.roots import Seals
 from swarmfill.state import premapping
 from swarmfill.updates.results import Update

@@ -24,8 +24,9 @@ from swarmfill.data.lending import Lender, staying
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer import buffers, momentum
 from swarmfill.outer.excuses import Excuse, Excuses
+from swarmfill.outer.judging import judge
 from swarmfill.outer.notes import notes_of
-from swarmfill.outer.screening import Memory, Offered, Screening, announce, ceiling, judge
+from swarmfill.outer.screening import Memory, Offered, Screening, announce, ceiling
 from swarmfill.outer.weighing import weight_of_offer
 from swarmfill.torch import optim
 from swarmfill.torch.compat import stepping
