@@ -3,6 +3,44 @@
 **Problem.** A test that is changed along with the code can hide a bug. A model that wrote none of these changes read each, and put the test back unless its reason held.
 "With delays" means `pytest -p tests.delays`, four at a time on two cores.
 
+## After d16baf5
+
+A fault test may be replaced only by one as strict, and someone else checks that. Where a test was restored or
+added, the product was broken on purpose to see it fail, except for the hung juror and the stop of a right state.
+
+| change | verdict |
+| --- | --- |
+| A failed donor of parts may have nothing kept. | The old test was wrong: one run in five kept nothing. But in all five the donor had sent less than the largest part, so the new clause asserted nothing. The check of scopes still found dropped parts. A test with small parts now asserts the bytes. |
+| The simulated operator restarts a survivor that is ahead of a recovery. | Weaker: it trusted the worker's own flag, which is also up for one that should join by itself. It now counts the steps. |
+| The checker forgives a stop in the step after a lone verdict. | Weaker: it forgave a worker with the right state too. The state must now differ. |
+| A simulated worker gets at most two flipped bits. | Three in a row rightly stop it, but three apart must not. A directed test now flips five. |
+| A standby whose acquaintances have all left is restarted. | The condition is narrow. It is a limit of the product, which the manual states. |
+| A lost state may win back; jurors seated after a pin; misbuilt heirs; another bit for a wrong `apply`. | The checker was wrong, and is as strict as the manual. |
+| One of a pair is paused only from step 3. | As strict for the repair. The earlier pause met a limit that the table of failures lacked: a sound newcomer waits without end for a hung sole juror. It is now stated and tested. |
+| A directed test replaces seed 92215. | As strict. It fails when the fix's condition is put back. |
+| The test of a stuck link waits 0.7 s. | It follows the product's new 0.6 s. Nothing tested the reason for that, so a crowded link that is kept has a test now. |
+| The test of a failure's message breaks every seed. | Weaker: it passed when the command always named the first seed. It now breaks only the fourth. |
+| The lab's checker lets a joiner wait for older ones under a budget. | As the manual has it. One that is overtaken, or whose queue stands, still fails. |
+
+With the stricter simulator, 3,000 fresh seeds from 9,100,000 pass. Seed 7001853 fails, as it did before: the only right copy is
+outside the group, which waits for an operator.
+
+## After 51665d9
+
+| change | verdict |
+| --- | --- |
+| The tests of lanes became tests of payloads on streams. | Weaker: they lost blocks, but none came late. All passed with the sink's seal removed. `8496458` adds that test. |
+| The simulator excuses a flip that a joiner copied if the other jurors were hidden. | Weaker: it trusted the product's own mark, also with no NAT. It now asks the network. That rule then blamed a joiner whose jurors' ports had just opened (seed 9200444), which `69dcd57` mends. |
+| The simulated operator may recover a run whose voters live and cannot reach each other. | Wider than before, for a stall that the product causes. With the old rule 1,200 seeds never needed it. The manual now names the stall. |
+| The large plain value became compressible. | Weaker: it hid that a donor could miss its 30 s. `47f1c1f` mends the product and restores the noise. |
+| A sole juror that gave the right root is no rival after a later flip (`894673e`). | Sound. It applies only where the right state won and the stopped worker kept its copy. |
+| `unhurried` gives DiLoCo's trainers endless slack. | Sound for what those tests assert. The real slack is tested without processes in `test_roll_call.py`, and stopping short is forced in `test_diloco.py`. No test that was found has both. |
+| Scenarios flip a bit only from step 3; the rot waits for a whole copy; the spoiled total is not the leader's. | Each forces what its test had assumed. Later events still wait their turn. |
+| The mutant with no last check has no audits either. | Sound: it shows that the test fails without that check. |
+| The pacer's modelled queue may reach 7 ms, where it was 5. | Looser, in step with a change to the pacer. It bounds speed only. |
+| The tests of `detach`, and of refusing DDP, are gone. | So are those rules. A load's blocks, order and failures have new tests. That sizing a slot does not hold up a step has none that was found. |
+| The simulator keeps early stripes for each round; a join in `labs-behind-nat` comes sooner; the sharded demo takes 120 steps; one test has no deadline from hypothesis. | As strict. |
+
 ## From 3bb0b7c to 22d16f27
 
 | test | what had happened | now |

@@ -2,7 +2,7 @@
 
 Subject: Views. Rank 4. Open.
 
-**Found by** [a review of changed tests](../independent-check.md), by a model. In the pacer's model of a 24 Gbit/s link, the longest queue is 6.9 ms, where the aim is 5 ms. Nothing is lost, and the link stays over 95% full.
+**Found by** [a review of changed tests](../changed-tests.md#after-51665d9), by a model. In the pacer's model of a 24 Gbit/s link, the longest queue is 6.9 ms, where the aim is 5 ms. Nothing is lost, and the link stays over 95% full.
 
 **Cause.** It came with a change to the pacer, and has not been traced further.
 

@@ -11,5 +11,5 @@ See [slow members](../slow-members.md).
 **Fix.** A smaller update counts too if its link needs a second or more for it. The proposer is now named after 6 s, and the others are
 back at three steps a second.
 
-**Tests.** `tests/lab/simulator/test_slow_links.py::test_a_leader_is_blamed_for_a_small_update_only_if_its_link_crawls` and
+**Tests.** `tests/lab/simulator/test_slow_links.py::test_a_leader_is_blamed_for_a_small_update_only_if_its_link_cannot_keep_pace` and
 `tests/group/test_link_meter.py`
