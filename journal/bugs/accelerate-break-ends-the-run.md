@@ -13,4 +13,4 @@ and would break at different steps.
 
 **Cost.** A program that stopped by breaking only its inner loop before the last epoch must break both.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`

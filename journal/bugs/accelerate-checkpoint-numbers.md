@@ -13,4 +13,4 @@ before the new one is whole. Numbering by step lost, since it changes names that
 
 **Cost.** The disk holds one checkpoint more than the limit while it is written.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_checkpoints_numbers_go_on_under_another_writer`
+**Test.** `tests/torch/integrations/test_own_saves.py::test_checkpoints_numbers_go_on_under_another_writer`

@@ -13,4 +13,4 @@ which acted on each worker's gradient and not on the mean, raises too.
 
 **Cost.** Loops that clip by value are refused.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`

@@ -13,4 +13,4 @@ the call follows `optimizer.step()`.
 
 **Cost.** A loop that had dropped its `scheduler.step()` must put it back.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`

@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_look_after_an_epochs_last_step_leaves_the_epochs_apart`
+`tests/torch/integrations/test_accelerate_alone.py::test_a_look_after_an_epochs_last_step_leaves_the_epochs_apart`

@@ -16,4 +16,4 @@ state, so a reload keeps it right.
 
 **Cost.** A note of two bytes from a worker that sits out.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_the_loop_sees_the_step_that_it_led_before_it_sits_one_out`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_the_loop_sees_the_step_that_it_led_before_it_sits_one_out`

@@ -13,4 +13,4 @@ one.
 
 **Cost.** A new run has another order than it had.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_the_order_follows_the_seed`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_the_order_follows_the_seed`

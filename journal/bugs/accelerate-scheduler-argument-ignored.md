@@ -15,5 +15,5 @@ replay it. To refuse every argument lost, since a plain count of steps was right
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow` and
+`tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow` and
 `test_a_scheduler_may_be_given_the_number_of_its_step`

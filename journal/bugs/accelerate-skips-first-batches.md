@@ -13,4 +13,4 @@ raises, and names the call.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_skip_first_batches_goes_on_with_the_samples_that_are_left`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_skip_first_batches_goes_on_with_the_samples_that_are_left`

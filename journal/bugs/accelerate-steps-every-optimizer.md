@@ -14,4 +14,4 @@ sent.
 
 **Cost.** Such a loop must clear the other's gradients before it steps.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`

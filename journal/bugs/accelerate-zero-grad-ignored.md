@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loops_calls`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loops_calls`

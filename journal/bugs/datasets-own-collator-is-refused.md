@@ -11,4 +11,4 @@ A built-in function's owner is `None`, which many attributes hold.
 
 **Cost.** None. The trial's loader has no real data set to change.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_passing_loader_may_collate_with_a_method_of_its_data_set`
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_passing_loader_may_collate_with_a_method_of_its_data_set`

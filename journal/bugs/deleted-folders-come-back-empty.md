@@ -14,4 +14,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_folder_that_is_deleted_during_a_save_stays_so`
+**Test.** `tests/torch/integrations/test_own_saves.py::test_a_folder_that_is_deleted_during_a_save_stays_so`

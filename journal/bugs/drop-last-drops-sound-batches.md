@@ -15,4 +15,4 @@ filled with repeats of its samples, and weighs what it did.
 **Cost.** The samples of such a batch count unevenly within it.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_drop_last_gives_up_only_the_end_of_an_epoch_and_keeps_batches_full`
+`tests/torch/integrations/test_accelerate_alone.py::test_drop_last_gives_up_only_the_end_of_an_epoch_and_keeps_batches_full`

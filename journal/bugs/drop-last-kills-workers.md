@@ -13,4 +13,4 @@ same samples. The first try had a fault: [drop-last-drops-sound-batches.md](drop
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_accelerate_loops_calls`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_accelerate_loops_calls`

@@ -19,5 +19,5 @@ has left holds links to them until a later save removes it.
 
 **Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_what_a_subclass_writes_beside_its_checkpoint_is_kept`,
+**Test.** `tests/torch/integrations/test_own_saves.py::test_what_a_subclass_writes_beside_its_checkpoint_is_kept`,
 `test_what_a_hook_writes_beside_a_checkpoint_is_kept` and `test_a_hook_is_given_a_folder_of_the_name_that_was_asked_for`

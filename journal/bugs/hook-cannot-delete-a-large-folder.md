@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Fix.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder).
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_hook_replaces_a_folder_beside_a_checkpoint`
+**Test.** `tests/torch/integrations/test_own_saves.py::test_a_hook_replaces_a_folder_beside_a_checkpoint`

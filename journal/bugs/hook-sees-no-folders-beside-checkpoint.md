@@ -17,4 +17,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint`
+**Test.** `tests/torch/integrations/test_own_saves.py::test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint`

@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_early_stopping_does_not_count_an_old_metric_for_an_epoch_without_a_batch`
+`tests/torch/integrations/test_lightning_alone.py::test_early_stopping_does_not_count_an_old_metric_for_an_epoch_without_a_batch`

@@ -17,4 +17,4 @@ epoch's start would not run.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_early_stopping_passes_over_an_epoch_in_which_a_worker_had_no_batch`
+`tests/torch/integrations/test_lightning_alone.py::test_early_stopping_passes_over_an_epoch_in_which_a_worker_had_no_batch`

@@ -14,4 +14,4 @@ was.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_iterator_that_outlives_its_epoch_does_not_hide_the_next`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_an_iterator_that_outlives_its_epoch_does_not_hide_the_next`

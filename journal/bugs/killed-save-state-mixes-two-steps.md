@@ -15,4 +15,4 @@ files.
 **Cost.** One more sync. After such a kill, `load_state` needs to write to the folder, and another reader still sees the mix.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step`
+`tests/torch/integrations/test_own_saves.py::test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step`

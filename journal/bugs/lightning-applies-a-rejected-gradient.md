@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_lightning_modules_own_choices_are_followed`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_lightning_modules_own_choices_are_followed`

@@ -19,6 +19,6 @@ average, and would change a state that joiners may be reading. It was not built.
 **Cost.** [Nobody can join](own-averaging-hook-refuses-joiners.md) a run of size 1 whose subclass has its own hook, even one that only logs. The joiner is refused before it starts; at 028297a it ended with another
 average.
 
-**Test.** In `tests/torch/integrations/test_alone.py`: `test_a_lone_workers_hook_may_leave_out_an_update_of_its_average`,
+**Test.** In `tests/torch/integrations/test_lightning_alone.py`: `test_a_lone_workers_hook_may_leave_out_an_update_of_its_average`,
 `test_an_average_over_epochs_has_the_one_that_max_steps_cuts_short` and `test_an_average_over_epochs_has_the_one_that_a_request_to_stop_cuts_short`. Also
 `tests/torch/integrations/test_together.py::test_an_average_whose_hook_leaves_out_an_update_is_refused`.

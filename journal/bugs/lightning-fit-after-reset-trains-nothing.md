@@ -14,4 +14,4 @@ Subject: Connectors. Rank 1. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_second_fit_begins_at_the_epoch_that_the_program_has_set`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_second_fit_begins_at_the_epoch_that_the_program_has_set`

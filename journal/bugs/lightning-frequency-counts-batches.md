@@ -13,4 +13,4 @@ the group does not, since its epochs differ in length. So they differ where the 
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_lightning_modules_own_choices_are_followed`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_lightning_modules_own_choices_are_followed`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_lightnings_options`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_lightnings_options`

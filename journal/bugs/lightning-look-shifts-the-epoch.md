@@ -14,4 +14,4 @@ restarts with no step between was tried first, and had these faults.
 **Cost.** It goes by the caller's module.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_hook_may_look_at_the_loaders_first_batch`
+`tests/torch/integrations/test_loaders.py::test_a_hook_may_look_at_the_loaders_first_batch`

@@ -13,4 +13,4 @@ Accelerate's `continue` is treated alike.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_batch_that_is_none_is_skipped`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_batch_that_is_none_is_skipped`

@@ -13,4 +13,4 @@ the other limit comes first.
 
 **Cost.** Such a program must name its limit from the start, or call `fit` again.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_limit_that_is_raised_during_the_run_is_refused_if_it_matters`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_limit_that_is_raised_during_the_run_is_refused_if_it_matters`

@@ -14,4 +14,4 @@ asked.
 
 **Cost.** `on_train_epoch_start` also runs for an epoch that is resumed in its middle.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_every_checkpoint_of_lightning_resumes_to_the_same_end`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_every_checkpoint_of_lightning_resumes_to_the_same_end`

@@ -13,4 +13,4 @@ makes.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_second_fit_trains_on`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_second_fit_trains_on`

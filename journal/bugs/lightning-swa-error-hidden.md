@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_what_lightning_does_and_the_group_cannot_follow`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_what_lightning_does_and_the_group_cannot_follow`

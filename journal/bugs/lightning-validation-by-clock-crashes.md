@@ -13,4 +13,4 @@ Subject: Connectors. Rank 3. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_lightnings_options`
+`tests/torch/integrations/test_lightning_alone.py::test_lightnings_options`

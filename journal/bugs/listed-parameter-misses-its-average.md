@@ -18,4 +18,4 @@ function still saw the trained values.
 
 **Cost.** A join that begins while all workers validate waits for them. It came through a validation of 45 s. An independent test, by a model, had three workers validate after every step or two, with a join and 66 pulls meanwhile. Each got the trained weights, and no worker was repaired.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_parameter_in_a_plain_object_is_validated_with_its_average` and `tests/torch/integrations/test_together.py::test_a_worker_that_joins_while_an_average_is_validated_gets_the_trained_weights`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_parameter_in_a_plain_object_is_validated_with_its_average` and `tests/torch/integrations/test_together.py::test_a_worker_that_joins_while_an_average_is_validated_gets_the_trained_weights`

@@ -20,6 +20,6 @@ can reach would refuse one that shares a logger or a timer with its loader. A tr
 change outside the collator's own attributes that does not show in those batches, that the last epoch takes back, or that a collator's own
 generator hides. Whatever else an `__iter__` does outside its loader is done in each trial.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_changes_its_collator_from_outside_is_refused`,
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_loader_that_changes_its_collator_from_outside_is_refused`,
 `test_a_loader_that_changes_its_batches_through_a_closure_is_refused` and
 `test_a_collator_with_a_generator_of_its_own_is_not_blamed_on_the_loader`

@@ -15,4 +15,4 @@ use is refused, as is a replacement. If the collator is the loader's own method,
 
 **Cost.** An `__iter__` that calls a harmless method of its collator is refused too. [Other ways to it needed another fix](loader-changes-outer-state-unseen.md).
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_changes_its_collator_is_refused_and_leaves_it_as_it_was`
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_loader_that_changes_its_collator_is_refused_and_leaves_it_as_it_was`

@@ -14,4 +14,4 @@ three epochs and its last, with `set_epoch`.
 
 **Cost.** Such a loader's first eight batches are read once more. A sampler that differs only in other epochs goes unseen.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_chooses_or_changes_its_samples_is_refused`
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_loader_that_chooses_or_changes_its_samples_is_refused`

@@ -14,5 +14,5 @@ until that calls `backward`. No step uses that gradient, and the loop ends. To r
 **Cost.** A loop that trains on after the run's end makes one more pass, and counts a turn, for nothing.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_look_after_the_last_epoch_gives_a_batch` and
+`tests/torch/integrations/test_accelerate_alone.py::test_a_look_after_the_last_epoch_gives_a_batch` and
 `test_a_training_loop_after_the_runs_end_changes_nothing`

@@ -13,4 +13,4 @@ miss what callbacks do to the data set.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_an_outage_between_two_epochs_is_waited_out`
+**Test.** `tests/torch/integrations/test_loaders.py::test_an_outage_between_two_epochs_is_waited_out`

@@ -23,5 +23,5 @@ only tensors. To run the `__iter__` over a whole epoch would deadlock, since it 
 leaves out batches only beyond the first 256, only after 100 epochs, or only after a call of its `set_epoch`, goes unseen.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_loader_that_only_passes_its_batches_on_trains`, `test_lightnings_options` and
+`tests/torch/integrations/test_loaders.py::test_a_loader_that_only_passes_its_batches_on_trains`, `test_lightnings_options` and
 `test_a_loader_that_leaves_out_a_later_batch_is_refused_before_its_step`

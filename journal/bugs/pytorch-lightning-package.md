@@ -13,4 +13,4 @@ would be another integration.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_the_other_package_of_lightning_is_refused_by_name`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_the_other_package_of_lightning_is_refused_by_name`

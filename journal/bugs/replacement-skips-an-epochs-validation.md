@@ -15,4 +15,4 @@ samples, and took that epoch's validation for done.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_worker_that_begins_while_an_epoch_waits_for_a_batch_validates_its_end`
+`tests/torch/integrations/test_lightning_alone.py::test_a_worker_that_begins_while_an_epoch_waits_for_a_batch_validates_its_end`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_reset_after_resuming_a_finished_round_trains_another`
+**Test.** `tests/torch/integrations/test_lightning_alone.py::test_a_reset_after_resuming_a_finished_round_trains_another`

@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** The checkpoint grows by their size.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_resume_keeps_the_average_and_extra_objects`
+**Test.** `tests/torch/integrations/test_resumes.py::test_a_resume_keeps_the_average_and_extra_objects`

@@ -16,4 +16,4 @@ had ended, or had no schedule.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it`
+`tests/torch/integrations/test_resumes.py::test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it`

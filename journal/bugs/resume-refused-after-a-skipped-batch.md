@@ -13,4 +13,4 @@ skipped first batch.
 
 **Cost.** After a resume, an argument that counts no steps is refused one step later. That, and an offset, [have since been fixed](schedulers-offset-is-not-seen-after-a-resume.md).
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume`

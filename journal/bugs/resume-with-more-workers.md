@@ -14,4 +14,4 @@ other scheduler loads its old length, and keeps the old pace. A mixture is refus
 **Cost.** The tools' checkpoints hold more fields. Those of 028297a still load, but do not say their pace, so only a
 `LambdaLR` follows a change from them.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_schedule_ends_with_the_data_after_a_resume_with_other_steps`
+**Test.** `tests/torch/integrations/test_resumes.py::test_a_schedule_ends_with_the_data_after_a_resume_with_other_steps`

@@ -14,4 +14,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** The samples of the epoch under way may be repeated or left out, since the two orders differ.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_schedule_ends_with_the_data_after_a_resume_with_another_length`
+`tests/torch/integrations/test_resumes.py::test_a_schedule_ends_with_the_data_after_a_resume_with_another_length`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** At first, [a loader that only passes its batches on](passing-loader-is-refused.md) was refused too.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_chooses_or_changes_its_samples_is_refused`
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_loader_that_chooses_or_changes_its_samples_is_refused`

@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_hook_of_save_state_gets_the_kind_of_path_that_the_program_gave`
+`tests/torch/integrations/test_own_saves.py::test_a_hook_of_save_state_gets_the_kind_of_path_that_the_program_gave`

@@ -21,5 +21,5 @@ back [training at a rate of 0](resume-with-other-length-trains-at-zero.md). It i
 on a changed data set, and is taken for that, with a warning.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it`,
+`tests/torch/integrations/test_resumes.py::test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it`,
 `test_a_second_stage_goes_on_with_its_schedule_as_accelerate_does` and `test_a_schedule_that_is_made_for_the_new_data_ends_with_it`

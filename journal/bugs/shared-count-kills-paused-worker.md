@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_schedulers_count_may_jump_where_the_worker_has_missed_steps`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_a_schedulers_count_may_jump_where_the_worker_has_missed_steps`

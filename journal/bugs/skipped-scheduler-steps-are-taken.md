@@ -14,4 +14,4 @@ in silence.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_scheduler_that_the_loop_steps_late_is_refused_once_that_matters`
+`tests/torch/integrations/test_accelerate_alone.py::test_a_scheduler_that_the_loop_steps_late_is_refused_once_that_matters`

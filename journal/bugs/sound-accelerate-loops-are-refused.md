@@ -17,5 +17,5 @@ stay refused.
 **Cost.** A loop that skips the rest of its epochs is refused one batch later.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_loop_that_trains_no_more_after_a_break_has_stopped`,
+`tests/torch/integrations/test_accelerate_alone.py::test_a_loop_that_trains_no_more_after_a_break_has_stopped`,
 `test_a_scheduler_may_be_stepped_after_each_epoch_if_it_changes_no_rate` and `test_an_accelerate_loops_calls`

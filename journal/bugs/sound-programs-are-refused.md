@@ -17,7 +17,7 @@ and [under Accelerate](accelerate-look-swallows-epoch-ends.md).
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_break_in_the_last_epoch_ends_the_run`,
-`tests/torch/integrations/test_alone.py::test_a_look_at_the_loaders_first_batch_changes_nothing`,
-`tests/torch/integrations/test_alone.py::test_a_scheduler_need_not_be_stepped_once_it_changes_no_rate`,
-`tests/torch/integrations/test_alone.py::test_a_hook_may_look_at_the_loaders_first_batch`
+`tests/torch/integrations/test_accelerate_alone.py::test_a_break_in_the_last_epoch_ends_the_run`,
+`tests/torch/integrations/test_accelerate_alone.py::test_a_look_at_the_loaders_first_batch_changes_nothing`,
+`tests/torch/integrations/test_accelerate_alone.py::test_a_scheduler_need_not_be_stepped_once_it_changes_no_rate`,
+`tests/torch/integrations/test_loaders.py::test_a_hook_may_look_at_the_loaders_first_batch`

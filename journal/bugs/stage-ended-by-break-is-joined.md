@@ -14,4 +14,4 @@ Subject: Connectors. Rank 1. Fixed.
 three steps further.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_stage_that_a_break_has_ended_is_noted`
+`tests/torch/integrations/test_resumes.py::test_a_stage_that_a_break_has_ended_is_noted`

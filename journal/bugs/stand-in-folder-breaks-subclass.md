@@ -17,4 +17,4 @@ home unchanged.
 **Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`
+`tests/torch/integrations/test_own_saves.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`

@@ -16,4 +16,4 @@ the subclass has added its files.
 **Fix.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder).
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder`
+`tests/torch/integrations/test_own_saves.py::test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder`

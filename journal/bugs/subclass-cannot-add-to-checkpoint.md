@@ -18,4 +18,4 @@ would not find the files that it was just given, and another writer's rotation w
 **Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_subclass_adds_to_its_checkpoint_and_to_the_folder_around_it`
+`tests/torch/integrations/test_own_saves.py::test_a_subclass_adds_to_its_checkpoint_and_to_the_folder_around_it`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 4. Open.
 
 **Outcome.** The refusal names the loader and comes before the run, so nothing is lost. The same loader trains once its clock is in another object, and the manual says so.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run` and `tests/known/test_connectors.py::test_a_loader_may_keep_a_clock_in_the_object_that_collates`
+**Test.** `tests/torch/integrations/test_loaders.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run` and `tests/known/test_connectors.py::test_a_loader_may_keep_a_clock_in_the_object_that_collates`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_tools_checkpoint_carries_the_revocations`
+**Test.** `tests/torch/integrations/test_resumes.py::test_a_tools_checkpoint_carries_the_revocations`

@@ -13,4 +13,4 @@ releases were not installed and tried.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_tool_that_lacks_an_overridden_name_is_refused`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_tool_that_lacks_an_overridden_name_is_refused`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_share_without_a_label_has_no_weight`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_share_without_a_label_has_no_weight`

@@ -13,4 +13,4 @@ would split the run.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_lone_trainer_finds_a_batch_size`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_lone_trainer_finds_a_batch_size`

@@ -15,5 +15,5 @@ as under Accelerate and Lightning.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_callback_ends_an_epoch_as_under_trainer` and
+`tests/torch/integrations/test_trainer_alone.py::test_a_callback_ends_an_epoch_as_under_trainer` and
 `test_a_callback_that_skips_to_the_next_epoch_is_refused`

@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_samples_are_read_under_the_groups_epoch_and_after_the_epochs_callbacks`
+`tests/torch/integrations/test_loaders.py::test_samples_are_read_under_the_groups_epoch_and_after_the_epochs_callbacks`

@@ -13,4 +13,4 @@ values.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_model_on_the_meta_device_is_refused_by_name`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_model_on_the_meta_device_is_refused_by_name`

@@ -14,4 +14,4 @@ kill aimed at that moment. See [tools-checkpoints.md](../tools-checkpoints.md).
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_checkpoint_is_whole_before_an_older_one_is_deleted`
+**Test.** `tests/torch/integrations/test_own_saves.py::test_a_checkpoint_is_whole_before_an_older_one_is_deleted`

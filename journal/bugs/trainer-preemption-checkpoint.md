@@ -13,4 +13,4 @@ passes over the empty folder that a kill leaves on that path.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_checkpoint_for_a_preemption_resumes`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_checkpoint_for_a_preemption_resumes`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_step_without_a_batch_is_no_part_of_the_loss`
+**Test.** `tests/torch/integrations/test_trainer_alone.py::test_a_step_without_a_batch_is_no_part_of_the_loss`

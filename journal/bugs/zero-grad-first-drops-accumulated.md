@@ -13,4 +13,4 @@ Accelerate does.
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_alone.py::test_a_zero_grad_at_the_top_of_a_loop_that_accumulates`
+**Test.** `tests/torch/integrations/test_accelerate_alone.py::test_a_zero_grad_at_the_top_of_a_loop_that_accumulates`

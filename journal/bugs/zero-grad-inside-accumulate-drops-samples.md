@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** Here the weights differ from plain Accelerate's.
 
 **Test.**
-`tests/torch/integrations/test_alone.py::test_a_zero_grad_at_the_top_of_a_loop_that_accumulates`
+`tests/torch/integrations/test_accelerate_alone.py::test_a_zero_grad_at_the_top_of_a_loop_that_accumulates`

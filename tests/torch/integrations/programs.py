@@ -206,3 +206,10 @@ def timed_loader(data, clock):
                 yield batch
 
     return Timed(DATA, 2, collate_fn=data.collate)
+
+
+class Unreadable(list):
+    def __getitem__(self, index):
+        if index == 5:
+            raise OSError("damaged")
+        return super().__getitem__(index)
