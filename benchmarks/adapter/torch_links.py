@@ -22,8 +22,10 @@ import json
 import logging
 import math
 import os
+import re
 import signal
 import statistics
+import subprocess
 import sys
 import tempfile
 import threading
@@ -47,6 +49,8 @@ FAULTS = {
     "unequal": "the cards take rates from 1 to 25 Gbit/s",
     "kill": "a worker dies silently",
     "leader": "the founder dies silently",
+    "thin-leader": "the leader's card falls to --slow-gbps",
+    "pause-holder": "a sound holder is frozen for 8 s",
     "stop-and-go": "one machine is frozen for 0.9 s of every second",
     "unreachable": "one worker cannot reach the last region",
     "route": "the second and third region cannot talk",
@@ -72,7 +76,8 @@ def train(options, config, path):
             due_at = replica._schedule.step_after(outcome.syncs[0].number + 1)
             record(
                 counted=[[*each.counted] for each in outcome.syncs],
-                lag=replica._books.position - due_at,
+                lag=0 if config.stable else replica._books.position - due_at,
+                number=outcome.syncs[-1].number,
             )
         return outcome
 
@@ -93,6 +98,8 @@ def train(options, config, path):
     apply, synced.apply = synced.apply, apply_and_record
     offer, synced.offer = synced.offer, offer_slowly
     slower = options.slower[int(Path(path).name[1:]) % len(options.slower)]
+    if config.stable:  # A real holder would refuse the padded offers.
+        replica.standby(config).wait()
     founds = not config.neighbors
     with replica.found(config, size=options.workers) if founds else replica.join(config) as worker:
         while True:
@@ -107,23 +114,37 @@ class Group:
     def __init__(self, options, network, hosts, folder):
         self.options, self.network, self.folder = options, network, folder
         keys = throwaway_run(folder / "run", [host["name"] for host in hosts])
-        self.processes, self.hit = {}, set()
-        self.regions = [*_by_region(hosts)]
+        self.keys, self.hit = keys, set()
+        workers, holders = hosts[: options.workers], hosts[options.workers :]
+        self.regions = [*_by_region(workers)]
+        self.processes = self.start(workers, is_stable=False)
+        self.holders = self.start(holders, is_stable=True)
+
+    def start(self, hosts, is_stable):
+        network, processes = self.network, {}
         for name, region in ((host["name"], host["region"]) for host in hosts):
             config = {
-                "credentials": str(keys[name]),
+                "credentials": str(self.keys[name]),
                 "listen": network.listen_address(name),
                 "region": region,
                 "neighbors": [] if name == "w0" else [network.address("w0")],
+                "stable": is_stable,
             }
-            job = json.dumps([config, str(folder / name)])
+            job = json.dumps([config, str(self.folder / name)])
             command = [sys.executable, __file__, *sys.argv[1:], "--job", job]
             environment = os.environ | {"OMP_NUM_THREADS": "1"}
-            self.processes[name] = network.popen(name, command, env=environment)
-        while not all(self.records(name, "counted", 0) for name in self.processes):
-            if any(each.poll() is not None for each in self.processes.values()):
+            processes[name] = network.popen(name, command, env=environment)
+        while not all(self.records(name, "counted", 0) for name in processes):
+            if any(each.poll() is not None for each in processes.values()):
                 sys.exit("A worker has ended.")
             time.sleep(0.1)
+        return processes
+
+    def leader(self):
+        where = "--credentials", str(self.keys["w1"]), self.network.address("w1")
+        command = [sys.executable, "-m", "swarmfill", "status", *where]
+        page = self.network.popen("w1", command, stdout=subprocess.PIPE).stdout.read().decode()
+        return re.search(r"\b([wh]\d+) .* proposer", page)[1]
 
     def records(self, name, key, since):
         path = self.folder / name
@@ -144,9 +165,15 @@ class Group:
                 self.throttle(dict(zip(names, itertools.cycle(UNEQUAL_GBPS))))
             case "kill" | "leader":
                 self.kill("w0" if fault == "leader" else names[-1])
+            case "thin-leader":
+                self.throttle({self.leader(): options.slow_gbps})
+            case "pause-holder":
+                holder = self.holders[max(self.holders.keys() - self.hit)]
+                freeze(holder, [(signal.SIGSTOP, 8), (signal.SIGCONT, 0)])
             case "stop-and-go":
                 self.hit.add(names[-2])
-                threading.Thread(target=self.stop_and_go, args=[names[-2]], daemon=True).start()
+                turns = itertools.cycle([(signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)])
+                freeze(self.processes[names[-2]], turns)
             case "unreachable":
                 self.hit.add(name := self.regions[2 % options.regions][-1])
                 self.set_links([name], {*self.regions[-1]} - {name}, gbps=0)
@@ -171,15 +198,6 @@ class Group:
     def kill(self, name):
         self.network.isolate(name)
         self.processes.pop(name).kill()
-
-    def stop_and_go(self, name):
-        trainer = psutil.Process(self.processes[name].pid)
-        machine = [trainer, *trainer.children(recursive=True)]
-        with contextlib.suppress(psutil.NoSuchProcess):
-            for number, seconds in itertools.cycle([(signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)]):
-                for process in machine:
-                    process.send_signal(number)
-                time.sleep(seconds)
 
     def watch(self, title, seconds):
         spell_s = self.options.spell_s or seconds
@@ -213,6 +231,24 @@ class Group:
             *lags[:: len(lags) // SHOWN_LAGS + 1],
             flush=True,
         )
+        for name in self.holders:
+            behind = steps[-1]["number"] - self.records(name, "number", 0)[-1]["number"]
+            if behind > 1:
+                print(f"  {name} is {behind} syncs behind.")
+
+
+def freeze(worker, turns):
+    """Sends a machine's processes each signal, and then waits for so many seconds."""
+
+    def send():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for number, seconds in turns:
+                for process in machine:
+                    process.send_signal(number)
+                time.sleep(seconds)
+
+    machine = [main := psutil.Process(worker.pid), *main.children(recursive=True)]
+    threading.Thread(target=send, daemon=True).start()
 
 
 def _by_region(hosts):
@@ -226,12 +262,12 @@ def network_of(options):
     regions = [f"r{at}" for at in range(options.regions)]
     hosts = [
         {
-            "name": f"w{at}",
+            "name": f"w{at}" if at < options.workers else f"h{at - options.workers}",
             "region": regions[at % len(regions)],
             "nic_gbps": options.gbps[at % len(options.gbps)] * options.scale,
             "member": True,
         }
-        for at in range(options.workers)
+        for at in range(options.workers + options.holders)
     ]
     links = [
         {"a": a, "b": b, "gbps": 25, "rtt_ms": 2 if a == b else options.rtt_ms}
@@ -248,6 +284,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--holders", type=int, default=0, help="three or more take the lead")
     parser.add_argument("--regions", type=int, default=2)
     parser.add_argument("--gbps", type=float, nargs="+", default=[10], help="the cards, in turn")
     parser.add_argument("--rtt-ms", type=float, default=80, help="between regions")

@@ -8,7 +8,7 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import gaps_s, group, take_steps, view
+from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.simulator.stripes import REGIONS
 
 
@@ -30,27 +30,12 @@ def test_under_two_cuts_every_region_counts():
 @known("Members that trail report nothing, so they are found one level of their tree at a time.")
 def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
     hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate("abcd" * 2)]
-    with streaming(hosts, 300_000, 8, 0) as world:
-        world.timeline.run(5)
-        sound = world.workers.keys() - fault_table.black_hole_into(world)
-        world.timeline.run(14)
-        assert not any(world.workers[name].all_waits() for name in sound)
-
-
-@known("A leader keeps the lead however thin its link is.")
-def test_a_holder_with_a_thin_link_that_takes_the_lead_does_not_set_the_pace():
-    hosts = [Host(f"w{n}", "abc"[n % 3], gbps=10, nat="abc"[n % 3] * (n > 1)) for n in range(5)]
-    hosts += [Host(f"h{n}", "abc"[n], gbps=(10, 10, 0.045)[n], stable=True) for n in range(3)]
-    with streaming(hosts, 2_000_000, 4, 0) as world:  # The syncs need 0.04 Gbit/s.
-        world.timeline.run(10)
-        for _ in range(4):
-            if view(world).proposer != "h2":
-                world.pause(view(world).proposer, 6)
-                world.timeline.run(8)
-        world.timeline.run(15)
-        before = len(world.ledger.contributors)
-        world.timeline.run(15)
-        assert len(world.ledger.contributors) - before >= 0.9 * 15 / 0.4
+    for seed, at_s in (0, 5), (1, 5.2):
+        with streaming(hosts, 300_000, 8, seed) as world:
+            world.timeline.run(at_s)
+            sound = world.workers.keys() - fault_table.black_hole_into(world)
+            world.timeline.run(14)
+            assert not any(world.workers[name].all_waits() for name in sound)
 
 
 @known("journal/bugs/deposits-slow-short-steps.md")

@@ -8,12 +8,14 @@ from benchmarks.group.streamed.links import Exchanger, WideNetwork
 from benchmarks.group.streamed.trainer import OFFER_BYTES, STEP_S, Ledger, Trainer
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.catchup import fetcher
+from swarmfill.group.members import warming
 from swarmfill.lab.simulator import sidecar, world
 from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.model import GRADIENT, Host, Job
 
 _LOG_BYTES = 27e9 / 16
 """What a worker of a 7B run keeps."""
+_FILLERS = "_MOST_BYTES", "_LEAST_BYTES", "_GUESSED_BYTES"
 
 
 class _HistoryChecker(Checker):
@@ -38,6 +40,7 @@ def streaming(hosts: list[Host], sync_bytes: int, overlap: int, seed: int) -> It
         (sidecar, {"Exchanger": Exchanger, "LARGE_BYTES": int(sidecar.LARGE_BYTES / scale)}),
         (fetcher, {"_LEAST_BYTES": 4, "_PIECE_BYTES": max(int(fetcher._PIECE_BYTES / scale), 4)}),
         (stripes, {"_STRIPES_PER_OWNER": 4, "_LEAST_STRIPE_BYTES": int((64 << 10) / scale)}),
+        (warming, {name: int(getattr(warming, name) / scale) for name in _FILLERS}),
     ]
     with contextlib.ExitStack() as stack:
         for module, values in patches:

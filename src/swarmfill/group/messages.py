@@ -256,6 +256,9 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The sender is a standby that does not keep up with the updates that it receives."""
     is_short: bool = False
     """The sender has lately had no descriptor to spare, so it should not lead."""
+    drag: Count = 0
+    """If the sender's own link has lately held up the steps that it led: by how many factors of
+    four, from a tenth of their time."""
     passed_over: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
     """From the leader: the stable standbys whose trainers do not take their turns."""
     learners: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()

@@ -179,7 +179,7 @@ class Fetcher:
             download.doubted = True
             download.restart()
 
-    def poll(self, peers: Sequence[Peer]) -> None:
+    def poll(self, peers: Sequence[Peer], most: int | None = None) -> None:
         """`peers` are the members to ask. What any other still owes is asked for again."""
         known, self._suppliers = self._suppliers, {}
         for peer in peers:
@@ -192,7 +192,7 @@ class Fetcher:
         lost += [order for supplier in self._suppliers.values() for order in supplier.lost()]
         for order in lost:
             self._cancel(order)
-        downloads = self._in_progress()
+        downloads = self._in_progress()[:most]
         if downloads:
             self._chase(downloads[0])
         for download in downloads:

@@ -10,6 +10,7 @@ from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import LearnerPace, Shortfall
 from swarmfill.group.context import Context
 from swarmfill.group.events import NEAR_SOURCES, Pulling
+from swarmfill.group.exchange import is_kept
 from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
@@ -152,12 +153,13 @@ class Follower:
 
         If it `has_update` from the stripes, or soon will, it asks for the records alone.
         """
-        context = self._context
+        context, ahead = self._context, self.ahead_of(view.index)
         if has_update:
             self.suppliers, self.whole_bytes = [], 0
+        elif ahead and context.last_plan and context.last_plan[0].offer_bytes:
+            self._fetch_missed(view, ahead)
         else:
             self._stop_fetching()
-        ahead = self.ahead_of(view.index)
         if not ahead:
             self.source, self._progress_at = None, context.clock.now
             return
@@ -297,7 +299,17 @@ class Follower:
         peer = peers.table.get(address)
         return peer is None or (peers.reachable(peer) and not peer.state.stalled)
 
-    def _fetch(self, view: View) -> None:
+    def _fetch_missed(self, view: View, ahead: list[Peer]) -> None:
+        """A member takes the totals that its stripes have not brought from many, since no one
+        link may have room for them. The owners may still hold those of the later steps."""
+        last = max((peer.state for peer in ahead), key=lambda state: state.step)
+        self._view, self._fetching_until = view, self._context.clock.now + _FETCHING_S
+        self._width = _SUPPLIERS if last.step <= view.step + 1 else 2 * _SUPPLIERS
+        is_queued = is_kept(last.step - view.step, last.made_bytes - view.made_bytes)
+        self._fetch(view, most=1 if is_queued else None)
+
+    def _fetch(self, view: View, most: int | None = None) -> None:
+        """It works on the `most` oldest updates at once."""
         context, now = self._context, self._context.clock.now
         rtt_s = context.peers.at(self.source).rtt_s if self.source else 0.0
         if self.pace.behind_s > _LATE_S + 2 * rtt_s or self._is_source_clogged():
@@ -328,7 +340,7 @@ class Follower:
         if near and self._is_settled and self._width == _SUPPLIERS:
             asked = near  # The updates have crossed into this region already.
             self.fetcher.sharers.replace(())
-        self.fetcher.poll(asked)
+        self.fetcher.poll(asked, most)
 
     def _stop_fetching(self) -> None:
         self.suppliers, self.whole_bytes, self._fetching_until = [], ANY_BYTES, 0.0

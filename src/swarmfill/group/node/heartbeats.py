@@ -7,6 +7,7 @@ import functools
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
+from swarmfill.group.leader.drag import drag_of
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.vacancies import VacancyOrder
 from swarmfill.group.messages import (
@@ -190,6 +191,7 @@ class Heartbeats:
             calling=bool(replica.office and replica.office.roll.overdue()),
             lab=context.lab,
             is_short=context.is_short,
+            drag=drag_of(context, context.me.name),
             passed_over=shared.passed_over if replica.office else (),
             learners=shared.learners if shared.hears_of_learners(peer.name) else (),
             link_times=context.link_times.report(below) if upward else {},
