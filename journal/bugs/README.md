@@ -83,7 +83,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
 | 3 | [A hidden lab stood still while the woken open member replayed](lab-waits-for-the-woken-members-replay.md) | Fixed |
-| 3 | [A holder with a thin link that takes the lead sets the pace of every sync](thin-leader-sets-the-pace.md) | Open |
+| 3 | [A holder with a thin link that took the lead set the pace of every sync](thin-leader-sets-the-pace.md) | Fixed |
 | 3 | [A join through a donor that had just started was refused after 30 s](description-overtakes-the-opening.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
