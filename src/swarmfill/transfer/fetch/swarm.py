@@ -32,6 +32,8 @@ _MEETING_S = 0.25
 """For so long, a joiner that has yet to hear any of its peers imports little."""
 _CROSSING_S = 0.3
 """Claims that are heard within this time of each other were made independently."""
+_LASTING_SHARE = 8
+"""One in so many part groups counts as lasting, so that joiners still differ in what they fetch."""
 _LARGE_SHARE = 0.15
 """A part group is passed on only once it is whole, so none over this share is waited for."""
 
@@ -149,7 +151,8 @@ class SwarmPlanner(Planner):
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier], holders: Counter[int]) -> bool:
         """Begins the part group with the fewest `holders`, so that it soon has more sources."""
         options = [n for _, n in self._free if n in peer.held]
-        options.sort(key=lambda n: (holders[n], -self._ranks[n]))
+        lasting = self._lasting(peer, options)
+        options.sort(key=lambda n: (n not in lasting, holders[n], -self._ranks[n]))
         if (part_group := next((n for n in options if self._can_give(peer, n)), None)) is None:
             return False
         size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
@@ -158,6 +161,17 @@ class SwarmPlanner(Planner):
             return False
         self._begin_at(peer, part_group)
         return True
+
+    def _lasting(self, peer: Supplier, part_groups: Sequence[int]) -> set[int]:
+        """Those that were written last. Where parts are written in turn, they will last longest.
+
+        Once a part group has been written again, no other peer can send the rest of a slow draft.
+        """
+        if not (part_groups and (position := peer.offer.position)):
+            return set()
+        versions = {n: position.version(self._shape.layout, n) for n in part_groups}
+        least = sorted(versions.values(), reverse=True)[len(versions) // _LASTING_SHARE]
+        return {n for n, version in versions.items() if version >= least}
 
     def _begin_at(self, peer: Supplier, part_group: int) -> None:
         size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
