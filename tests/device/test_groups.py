@@ -159,6 +159,21 @@ def test_a_streaming_joiner_on_meta_learns_with_a_founder_on_either_device(confi
     assert joiner.synced_loss() < loss_of(streaming.Rotary(0), 0, 0) / 4
 
 
+@pytest.mark.parametrize("outer", ["cpu", DEVICE])
+def test_a_streaming_joiner_pulls_early_from_a_founder_on_a_device(configs, outer):
+    founder = streaming.Trainer(streaming.Rotary(0).to(DEVICE), outer_device=outer)
+    with torch.device("meta"):
+        model = streaming.Rotary(1)
+    with founder.replica.found(configs[0]), swarmfill.prepare(configs[1]) as preparation:
+        early = preparation._early
+        streaming.wait_for(lambda: early._engine and early._engine.life.check.parts)
+        joiner = streaming.Trainer(model, device=DEVICE, outer_device=outer)
+        with joiner.replica.join(configs[1]) as worker:
+            assert "move" in worker.report.phases
+            assert bits(model.parameters()) == bits(founder.model.parameters())
+    streaming.assert_equal_states(founder, joiner)
+
+
 def test_a_streaming_checkpoint_is_cut_anew_on_a_device(configs, tmp_path):
     first = streaming.Trainer(streaming.Rotary(0))
     second = streaming.Trainer(streaming.Rotary(1).to(DEVICE), outer_device=DEVICE, parts=3)

@@ -127,7 +127,7 @@ class PoolMade(Message, frozen=True):
     part_bytes: int = 0
     """The size of the largest part group. 0 if the state is pulled whole."""
     own_bytes: int = 0
-    """The size of the parts that the library allocates. 0 if any of the state is on a device."""
+    """The size of the parts that the library allocates, wherever this worker keeps them."""
     is_lazy: bool = False
     """Its usual slots can be used at once, and get their pages as they are written."""
     stocked: int = 0

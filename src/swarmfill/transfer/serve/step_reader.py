@@ -92,7 +92,7 @@ class Layout:
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
         sizes = sizes.within(spare_bytes)
         part_bytes = max(self.parted.shape.part_group_bytes[1:], default=0) if self.parted else 0
-        groups = parted.part_groups if parted and not on_device else ()
+        groups = parted.part_groups if parted else ()
         own_bytes = sum(each.nbytes for each in groups if parts and parts.apart & {*each.parts})
         # Joiners keep an old pool alive, so a new one for every layout would multiply the budget.
         kept = earlier.pool if earlier and earlier.pool.sizes.serve_for(sizes) else None
