@@ -8,6 +8,7 @@ they share about once, and a faster joiner imports more. See journal/swarm.md.
 from __future__ import annotations
 
 import bisect
+import heapq
 import itertools
 import math
 from collections import Counter
@@ -32,8 +33,8 @@ _MEETING_S = 0.25
 """For so long, a joiner that has yet to hear any of its peers imports little."""
 _CROSSING_S = 0.3
 """Claims that are heard within this time of each other were made independently."""
-_LASTING_SHARE = 8
-"""One in so many part groups counts as lasting, so that joiners still differ in what they fetch."""
+_LASTING = 8
+"""There is a choice of so many part groups, so that joiners still differ in what they fetch."""
 _LARGE_SHARE = 0.15
 """A part group is passed on only once it is whole, so none over this share is waited for."""
 
@@ -170,7 +171,7 @@ class SwarmPlanner(Planner):
         if not (part_groups and (position := peer.offer.position)):
             return set()
         versions = {n: position.version(self._shape.layout, n) for n in part_groups}
-        least = sorted(versions.values(), reverse=True)[len(versions) // _LASTING_SHARE]
+        least = min(heapq.nlargest(_LASTING, versions.values()))
         return {n for n, version in versions.items() if version >= least}
 
     def _begin_at(self, peer: Supplier, part_group: int) -> None:
