@@ -95,9 +95,9 @@ class Site:
         for job in jobs:
             job.wait()
 
-    def run(self, *arguments, **options):
+    def run(self, *arguments, credentials="operator", **options):
         words = [self.addresses.get(word, word) for word in arguments]
-        env = {"SWARMFILL_CREDENTIALS": "operator"}
+        env = {"SWARMFILL_CREDENTIALS": credentials}
         return CliRunner().invoke(main, words, env=env, catch_exceptions=False, **options)
 
     def status(self, name):

@@ -7,11 +7,24 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill.group.events import Stage
+from swarmfill.transfer.wire import AWAITS_FOUNDER, HANDED_OVER
 from tests.cli.handovers import PROGRAM, entered
 from tests.cli.site import eventually
 from tests.ports import free_address
 
 HOLDERS, OLD, NEW = ("p", "q", "r"), ("a", "b", "c"), ("x", "y", "z")
+SAVES_SLOWLY = """
+import os, time
+from swarmfill.worker.saving import handover
+
+def save(*arguments, save=handover.save):
+    while not os.path.exists("../saved"):
+        time.sleep(0.05)
+    return save(*arguments)
+
+handover.save = save
+"""
 
 
 @pytest.fixture
@@ -50,10 +63,12 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
 
     copy = next((fleet.folder / "p/kept").rglob("*.safetensors"))
     copy.write_bytes(copy.read_bytes()[:-1] + b"?")
-    start(fleet, "p", *NEW, via="p")
+    start(fleet, "p", via="p")
+    eventually(lambda: "refused: " in fleet.run("status", "p").stderr)
+    start(fleet, *NEW, via="p")
     for name in NEW:
-        fleet.logged(name, r"it needs 1 more of the holders [qr], [qr]\. Start them")
-    fleet.logged("x", "it waits for a trainer to found the run after a handover")
+        log = fleet.logged(name, r"it needs 1 more of the holders [qr], [qr]\. Start them").string
+        assert AWAITS_FOUNDER not in log  # No pull has had to fail first.
     start(fleet, "q", via="p")
     for name in NEW:
         fleet.logged(name, "trains with 3")
@@ -85,3 +100,19 @@ def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet):
         worker = swarmfill.join(state, id, config)
     with worker:
         assert f"ended at step {worker.step}." in ended[0] and state["steps"] == worker.step
+
+
+def test_a_trainer_that_starts_while_the_old_ones_save_waits_for_the_next_run(fleet):
+    fleet.program[1] = SAVES_SLOWLY + fleet.program[1]
+    start(fleet, *OLD, "p", via="a")
+    eventually(lambda: fleet.run("status", "a").exit_code == 0 and "p" in fleet.members("a"))
+    fleet.logged("a", "trains with 3")
+    ended = fleet.run("handover", "a", "--yes", "--wait=0").stdout
+    eventually(lambda: fleet.status("p")["group"]["handover"] == Stage.ENDED)
+    start(fleet, "x", via="p")
+    fleet.logged("x", f"for a founder: .*{HANDED_OVER}")
+    (fleet.folder / "saved").touch()
+    assert [fleet.jobs[name].wait() for name in (*OLD, "p")] == [1] * 4
+    start(fleet, "p", via="a")
+    _, step, moved = entered(fleet, "x")
+    assert f"ended at step {step}." in ended and moved == "founder"

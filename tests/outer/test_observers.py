@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import re
 
 import pytest
 
@@ -30,6 +31,8 @@ def test_it_follows_but_never_votes_serves_or_survives_even_if_it_is_stable(run,
         status = run.status("w0")
         assert {each["name"] for each in status["group"]["members"]} == {"w0", "w1"}
         assert not (status["standbys"] or status["group"]["learners"])
+        assert status["observers"] == ["eye"]
+        assert re.search(r"observing +eye", run.command("status", "w1").stdout)
         kill(founder, second)
         for words in ("recover", "eye", "-y"), ("pull", f"{run.folder}/x.safetensors", "eye"):
             result = run.command(*words)

@@ -215,7 +215,8 @@ def install(patch, loop, machines, dice):
 
         yield SimpleNamespace(handle=handle, start=bool, close=handle)
 
-    async def fetch(address, credentials, run, size, file):
+    async def fetch(source, credentials, run, file):
+        address = source.address
         await asyncio.sleep(30 * dice.random() ** 3)
         answer = await ask(address, credentials, wire.AskCopy(run, 0), wire.Message)
         if not isinstance(answer, WholeCopy):

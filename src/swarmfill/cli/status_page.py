@@ -62,6 +62,7 @@ def _facts(seen: Overview) -> Table:
         *(("refused", f"{name}: {why}", "bold red") for name, why in seen.refused.items()),
         ("joining", ", ".join(joining) or "nobody", ""),
         ("standing by", ", ".join(seen.standbys), ""),
+        ("observing", ", ".join(seen.observers), ""),
         ("stable", ", ".join(each.name for each in group.members if each.stable), ""),
         ("not dialable", ", ".join(each.name for each in group.members if each.undialable), ""),
         ("revoked", ", ".join(seen.revoked), ""),

@@ -49,6 +49,7 @@ _SUBJECT = re.compile(
     f"CN=(?P<pool>{LAB_NAME.pattern}),CN=(?P<id>{INSTANCE_ID.pattern}))",
     re.ASCII,
 )
+_POOL = re.compile(f"(?:O=[^,]*,)?OU=(?:{POOL}|{OBSERVER_POOL}),CN=[^,]*")
 
 
 @dataclass(frozen=True)
@@ -264,7 +265,8 @@ def _reading(folder: Path | str) -> Iterator[None]:
 def _identity(subject: str, serial: bytes, expires_at_s: float) -> Identity:
     """A lab's authority and a pool are constrained to subjects that begin with their own."""
     if not (match := _SUBJECT.fullmatch(subject)):
-        raise CredentialsError("The certificate does not name a worker.")
+        why = f" It is a pool's own, which belongs in {POOL_FILE}." * bool(_POOL.fullmatch(subject))
+        raise CredentialsError(f"The certificate does not name a worker.{why}")
     lab, worker = match["lab"] or "", match["worker"]
     role = Role.WORKER if worker else Role.INSTANCE
     role = Role.OBSERVER if match["observer"] or match["observers"] else role

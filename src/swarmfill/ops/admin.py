@@ -23,7 +23,7 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import Link, Service
+from swarmfill.net.link import Link, Service, observers
 from swarmfill.net.listener import Listener
 from swarmfill.ops import handover, twins, wire
 from swarmfill.ops.lost import Lost
@@ -159,6 +159,7 @@ class Admin:
             down_bytes_per_s=group.link_bytes_per_s[DOWN],
             join=trainer.join,
             checkpoint_at_s=max(self._pulled_at_s, trainer.figures.get("saved_at_s", 0)) or None,
+            observers=tuple(observers(self._credentials)),
         )
 
     async def _deposit_reports(self) -> None:

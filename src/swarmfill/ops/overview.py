@@ -59,6 +59,7 @@ class Overview(Status, frozen=True, kw_only=True, tag="Status"):
     refused: dict[str, str]
     """Why each was not asked that answered with a certificate which is not accepted."""
     sources: tuple[SourceShare, ...] = ()
+    observers: tuple[str, ...] = ()
 
 
 async def look(addresses: Sequence[str], credentials: Credentials) -> Status:
@@ -180,6 +181,7 @@ def overview(
         joins=dict(joins[:_RECENT_JOINS]),
         refused=dict(refused),
         sources=max((each.sources for each in meters), key=_samples_in, default=()),
+        observers=tuple(sorted({name for each in reports.values() for name in each.observers})),
     )
 
 

@@ -102,6 +102,8 @@ class Report(msgspec.Struct, frozen=True):
     join: Join | None = None
     checkpoint_at_s: float | None = None
     """When it last saved its run, or was told that a `pull` had."""
+    observers: tuple[str, ...] = ()
+    """Those that follow it, or pull from it."""
 
     @property
     def lab(self) -> str:

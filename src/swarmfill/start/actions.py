@@ -104,6 +104,8 @@ class Source(NamedTuple):
     name: str
     address: str
     size_bytes: int
+    others: tuple[tuple[str, int], ...]
+    """The addresses and sizes of further copies, which may give some of its tensors' bytes."""
     nominators: tuple[str, ...]
     """The offer is repeated to these meanwhile."""
 

@@ -81,7 +81,10 @@ def decide(facts: Facts, note: Note) -> Canvass | Load | Right | Refuse:
     warning = (
         f"Going on from the handover at step {note.step}, with the copy of {source.ballot.name}."
     )
-    given = source.ballot.name, source.address, source.said.copy_bytes, everybody
+    # After a failure each copy is tried alone, since a mix does not show whose bytes were wrong.
+    others = [] if facts.failures else [each for each in copies if each is not source]
+    sizes = tuple((each.address, each.said.copy_bytes) for each in others)
+    given = source.ballot.name, source.address, source.said.copy_bytes, sizes, everybody
     return Load(file=None, terms=note, source=Source(*given), warning=warning)
 
 

@@ -208,8 +208,7 @@ class Runner:
             try:
                 folder.mkdir(parents=True, exist_ok=True)
                 file = stack.enter_context(tempfile.TemporaryFile(dir=folder))
-                what = note.run, source.size_bytes, file
-                threads.run(copies.fetch(source.address, self.credentials, *what))
+                threads.run(copies.fetch(source, self.credentials, note.run, file))
             except OSError as error:
                 raise ConfigError(
                     f"Cannot put the holders' copy of {source.size_bytes:,} bytes in {folder}: "

@@ -22,7 +22,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group.allreduce import depot
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
-from swarmfill.group.events import Command, Contribute, Notice, Shipped, Stepped
+from swarmfill.group.events import Command, Contribute, Notice, Shipped, Stage, Stepped
 from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.call_backs import CallBacks
 from swarmfill.group.io.dialing import Dials, knock
@@ -228,6 +228,9 @@ class GroupService:
 
     def ask_seconds(self, step: int) -> None:
         self._tell(lambda _: seconds.ask_for_operator(self._node.context, step))
+
+    def is_handed_over(self) -> bool:
+        return bool(self.view and self.view.stage is Stage.ENDED)
 
     def outvoted_at(self) -> int | None:
         return self._node.context.conduct.outvoted.get(self._node.context.me.name)

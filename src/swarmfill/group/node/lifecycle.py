@@ -6,13 +6,14 @@ import msgspec
 
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
-from swarmfill.group.events import NEAR_SOURCES, Left, Lingering
-from swarmfill.group.failure_detector import Peer
-from swarmfill.group.log.records import View
+from swarmfill.group.events import NEAR_SOURCES, Left, Lingering, Twinned
+from swarmfill.group.failure_detector import Peer, is_one_process
+from swarmfill.group.log.records import Member, View
 from swarmfill.group.members.stragglers import TrainerWatch
 from swarmfill.group.messages import MembershipRequest, RequestKind
 from swarmfill.group.node.stalls import Stalls
 from swarmfill.group.paxos.acceptor import LogReplica
+from swarmfill.net.name_rules import INSTANCE_MARK
 
 _REQUEST_AGAIN_S = 0.4
 REQUEST_HOPS = 6
@@ -122,6 +123,9 @@ class Requester:
             return
         self._requested = (key, now + _REQUEST_AGAIN_S)
         holder = context.view.members.get(context.me.name)
+        if holder and self._is_copy_of(holder):
+            context.outputs.append(Twinned(is_copy=True))
+            return
         request = MembershipRequest(
             context.me,
             kind,
@@ -135,6 +139,11 @@ class Requester:
         near = follower.sources[:NEAR_SOURCES] if kind is RequestKind.ADMIT else []
         for address in dict.fromkeys(filter(None, (source, *near))):
             context.send(context.peers.at(address), request)
+
+    def _is_copy_of(self, holder: Member) -> bool:
+        """A worker's successor takes its place, but no instance's name is ever used again."""
+        me = self._context.me
+        return INSTANCE_MARK in me.name and not is_one_process(holder.incarnation, me.incarnation)
 
     def _awaits_heir(self, replica: LogReplica) -> bool:
         """The leader cannot yet tell who is alive to take this worker's vote."""

@@ -92,6 +92,12 @@ class Puller:
             self.end()
             self._dialer.close()
 
+    @property
+    def awaits_founder(self) -> bool:
+        """Whether the pull under way has met no run, but a holder that waits for a founder."""
+        roster = drive.join.roster if (drive := self._drive) else None
+        return bool(roster and roster.has_met_holder and not roster.found_run)
+
     def wake(self) -> None:
         """Has a rolling pull's `fetch` return, since its caller has news. Safe on any thread."""
         if drive := self._drive:

@@ -324,6 +324,9 @@ class ShardServer:
         request = session.request
         if request.address and request.protocol != wire.GROUP_PROTOCOL:  # Only a worker has one.
             return wire.OTHER_RELEASE
+        is_new = request.run is None and not (request.salvage or session.opened)
+        if is_new and self._membership.is_handed_over:
+            return wire.HANDED_OVER
         if request.waits and not self._published:
             return ""
         any_part = request.any_holder and bool(self._published)

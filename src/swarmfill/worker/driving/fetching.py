@@ -46,7 +46,7 @@ class Fetching:
         self._keeper, self._pulls = arrays.keeper, arrays.pulls
         self.on_no_run: Callable[[], None] = lambda: None
         self.on_progress: Callable[[Progress], object] | None = None
-        self._wire_bytes = 0
+        self._wire_bytes, self._may_look = 0, False
 
     def perform(self, effect: Fetch) -> object:
         try:
@@ -90,6 +90,7 @@ class Fetching:
             if pull.run and self._life.awaits_members:  # Those that it knows may all be dead.
                 donors += config.neighbors
             puller = self._open_puller(pull.run, donors)
+            self._may_look = self._life.is_joining and not self._keeper.is_mixed
             try:
                 loaded = self._pulls.begin(puller, *terms)
             except NoRunFound as refusal:
@@ -165,4 +166,11 @@ class Fetching:
             self.on_progress(total)
 
     def _open_puller(self, run: bytes | None, donors: Sequence[str]) -> Puller:
-        return self._pullers.open(run, donors, self._arrays.reader, self._on_wait)
+        return self._pullers.open(run, donors, self._arrays.reader, self._waiting)
+
+    def _waiting(self) -> None:
+        """A pull that meets waiting holders need not run out of patience before the start hears."""
+        self._on_wait()
+        if self._may_look and (puller := self._pullers.current) and puller.awaits_founder:
+            self._may_look = False
+            self.on_no_run()

@@ -116,6 +116,11 @@ class Following:
                 log.warning(
                     "The group has stopped: %s" if reason else "The group goes on.%s", reason
                 )
+            case events.Twinned(is_copy=True):
+                raise CredentialsError(
+                    f"The instance {life.name} is a member already, so this process is a copy of "
+                    "it, as from a snapshot of a machine's memory. Start the program afresh."
+                )
             case events.Twinned():
                 raise CredentialsError(
                     f"Another live worker keeps taking the place of {life.name}. Two workers "
