@@ -65,7 +65,8 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     del others[best.name]
     asyncio.run(reserve(survivors, credentials, origin))
     asyncio.run(exchange(list(survivors), credentials))  # Some may have missed a revocation.
-    request = wire.Recover(best.run, tuple(others.values()), ends_handover, descent)
+    terms = ends_handover, descent, survivors[address].held
+    request = wire.Recover(best.run, tuple(others.values()), *terms)
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
     # Until they hear of it, those that find each other would go on with the old run.

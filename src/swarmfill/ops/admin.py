@@ -256,6 +256,8 @@ class Admin:
             if now.run != request.run or now.stall_cause not in STOPPED_FOR_GOOD:
                 return wire.Refused("its run is no longer stopped, so nothing was changed.")
             self._group.reserve(now.name)
+            if request.held:
+                self._group.examined(request.held)
             log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
             self._group.recover(request.survivors, request.ends_handover, request.descent)
         if isinstance(request, wire.Move):

@@ -200,6 +200,8 @@ class Recover(Message, frozen=True):
     ends_handover: bool = False
     descent: Descent | None = None
     """Of the new run, if the operator has given up a later checkpoint for it."""
+    held: tuple[int, bytes] | None = None
+    """The step and the root that the operator has compared. A `pull` may have examined it since."""
 
 
 class Move(Message, frozen=True):
