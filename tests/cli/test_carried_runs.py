@@ -9,6 +9,7 @@ import pytest
 import swarmfill
 from swarmfill.group.events import Stage
 from swarmfill.transfer.wire import AWAITS_FOUNDER, HANDED_OVER
+from swarmfill.worker.driving.fetching import Fetching
 from tests.cli.handovers import PROGRAM, entered
 from tests.cli.site import eventually
 from tests.ports import free_address
@@ -79,7 +80,8 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
     assert len({fleet.status(name)["group"]["run"] for name in (*NEW, *HOLDERS)}) == 1
 
 
-def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet):
+@pytest.mark.parametrize("has_ordered", [False, True])
+def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet, monkeypatch, has_ordered):
     start(fleet, *OLD, "p", via="a")
     eventually(lambda: fleet.run("status", "a").exit_code == 0 and "p" in fleet.members("a"))
     fleet.logged("a", "trains with 3")
@@ -92,11 +94,15 @@ def test_a_joiner_whose_run_ends_under_its_pull_founds_the_next(fleet):
             start(fleet, "p", via="a")
             eventually(lambda: "waits" in fleet.run("pull", "file", "p").stderr)
 
+    if not has_ordered:
+        pinned = Fetching._pinned
+        monkeypatch.setattr(Fetching, "_pinned", lambda *given: hand_over(None) or pinned(*given))
     own = {"listen": fleet.addresses["x"], "neighbors": [fleet.addresses["p"]]}
     config = swarmfill.Config(credentials="spot", **own)
     try:
         worker = swarmfill.join(state, id, config, on_progress=hand_over)
     except swarmfill.HandedOver:  # All bytes were under way already, so it heard of the end.
+        assert has_ordered
         worker = swarmfill.join(state, id, config)
     with worker:
         assert f"ended at step {worker.step}." in ended[0] and state["steps"] == worker.step

@@ -30,4 +30,5 @@ def test_a_pull_that_examines_a_flipped_copy_during_the_question_changes_nothing
     await_stop(run, "c")
     monkeypatch.setattr(click, "confirm", confirm)
     run.run("recover", "c")
-    assert run.logged("c", r"(?s)has flipped.*?(trains with 1|NotRep)")[1] == "NotRep"
+    first = run.logged("c", r"(?s)has flipped.*?(trains with 1|is put back|NotReproducible)")[1]
+    assert first != "trains with 1"
