@@ -27,11 +27,15 @@ So a holder first **nominates** one trainer, in memory, for as long as that one 
 The nominee fetches and restores the copy, and asks for the votes last. So the time in which its death needs a person is a few round trips and the start of a sidecar, whatever the state's size.
 A holder dials a trainer before it nominates it, because nobody could join a founder behind NAT. None of this bears on safety.
 
-The copy travels as a file over eight links of the status service, into a file that has no name. The transfer layer would be faster from several holders, but it needs
-both ends to have one layout, and the holders' files differ in their headers. One copy is sent once for each upgrade, so that was left.
+The copy travels as a file over eight links of the status service to each holder, into a file that has no name. The transfer layer needs both ends to have one layout, so it could not be used.
+At first all came from the holder whose address sorted first, which among links of 1 to 25 Gbps may take 25 times as long as the best. The holders' files differ only in their headers as a rule, so the
+header now comes from that one, and each piece of the tensors from whoever is free. The restore checks every byte, and after a failure each copy is tried alone. This was not timed on unequal links.
 
-A plain `join` asks nobody first, since that would cost every join a round trip. It looks for holders only when a pull has found no run, which takes 10 s. An upgrade is longer by that.
-It also looks after a refusal. An independent test, by a model, had found that a joiner whose run ended under its pull gave up beside waiting holders.
+A plain `join` asks nobody first, since that would cost every join a round trip. At first it looked for holders only when its pull had failed, which made each upgrade 10 s longer. A waiting holder
+says what it is when it refuses a pull, so the start now hears of it at once. A joiner also looks after a refusal. An independent test, by a model, had found that one whose run ended under its pull gave up beside waiting holders.
+
+A trainer that started while the old members were still saving pulled the ended run, and got `HandedOver`. Those members now refuse a newcomer, which waits for the next run. One that was joining before the end
+still gets `HandedOver`, on purpose. It may run the old program, and since it is up already, it would be nominated before any restarted trainer, and undo the upgrade.
 
 ## The check
 

@@ -42,7 +42,21 @@ An instance has the opposite kind of list, of the five requests that are orders.
 A list of messages was not enough, because an observer must send heartbeats to be fed. About 25 loops read every peer's heartbeat, for a
 later record, a root, a plan or a vacancy. A flag would have needed a clause in each. Instead the driver gives an observer's link an address that
 no worker can have, and the node keeps such peers in a second table, which only feeding and heartbeats read. That also stops an observer from
-displacing the link of a member whose address it claims. The price is that `status` does not list observers.
+displacing the link of a member whose address it claims. So `status` cannot list observers from the log. Each member reports those that have a link to it instead.
+
+## Every message from every role
+
+`tests/ops/test_every_role.py` was written by a model that had not written the roles. It finds each service's messages in their decoders, and makes each once plain and once with every optional
+field set. It sends them to a real member, and those of the status service also to a waiting holder, from eleven kinds of certificate. It runs each of the nine commands that take a certificate with ten of them. The rights
+are written out from the manual, and not read from `net/roles.py`. No role got more than the manual gives it, and no message gave a traceback. Three things were found:
+
+| find | mend |
+| --- | --- |
+| A copy of a running instance took the original's place twice before one of them ended, as a worker's successor may. | No instance's name comes back, so a joiner that finds its own in the view ends with an error, and asks for nothing. |
+| Any `pull` from a stopped run, an observer's too, replaced the root that `recover` had compared. A bit that flipped between the two became the new run's state. | `Recover` carries the root. |
+| A pool's secret under a worker's file names was refused only as naming no worker. | The error says what it is. |
+
+An instance that is a member passes a handover's motion on like any other, so an altered program with the secret could make one up. That is a member that lies, which nothing here guards against.
 
 ## What 87b1b0e9 makes of them
 
