@@ -42,7 +42,11 @@ no burst, which would break the shares of the following rounds and be a shift of
 a stream's readers. Otherwise a lab's held batch would wait for a trusted worker that may not read it.
 
 One story in a thousand never ended. A lab's last batch was truly outsized, and its workers were all new. Only a worker that has been in line may vouch for such a batch, and with no fresh data none could get there. Letting them vouch would let
-a lab with a wrong rate into the weights. So that batch is now skipped and counted after 20 tries.
+a lab with a wrong rate into the weights. At first that batch was skipped and counted after 20 tries. That dropped sound samples if the lab's rate was at fault, and a lab with fresh data left, or with one worker, still kept the run waiting for good.
+Now each stream counts the steps in which a reader was held back since one was last trusted. After 300, and while all are held, the run goes on to its next weights and to its end without that stream. Its samples are `owed`, and a restore deals them again.
+A held worker clears itself on the common data while there is any, so a wild lab no longer churns its own.
+
+`sampler.epoch` once read each stream at its first unused position, and let the last stream speak for a source. A source that had moved to other labs was then early. It now takes each source's least position in any phase that may be open.
 
 A run whose last data belongs to an absent lab waits, and says so. Ending would turn a minute's outage into lost data.
 

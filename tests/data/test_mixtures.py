@@ -178,7 +178,7 @@ def test_the_run_waits_for_a_labs_last_samples_unless_they_are_dropped():
     assert sampler.done and sampler.skipped == dealt - used > 0
 
 
-def test_a_labs_last_batch_that_none_of_its_workers_can_vouch_for_is_skipped():
+def test_a_labs_last_batch_that_none_of_its_workers_can_vouch_for_is_owed_and_not_skipped():
     sampler = Sampler({"web": Source(40), "own": Source(2, labs=["oslo"])}, 2, shuffle=False)
     group = Lockstep(sampler, ["lima/a", "lima/b"])
     group.step_size = lambda player, _: 1000 if player.name.startswith("oslo") else 1
@@ -186,8 +186,72 @@ def test_a_labs_last_batch_that_none_of_its_workers_can_vouch_for_is_skipped():
         if step > 30 and not step % 12:
             group.join(f"oslo/{step}")
         group.sync({f"oslo/{step - 11}": IN_ORDER} if f"oslo/{step - 11}" in group.players else {})
-    assert sampler.done and sampler.skipped == 2
+        if sampler.done:
+            break
+    assert sampler.done and (sampler.skipped, sampler.owed) == (0, 2)
     assert len(group.counted()) == 4 * 40
+
+
+def beside_a_wild_lab(sources, oslo=("oslo/a", "oslo/b"), **terms):
+    """Gives the group once its run has ended."""
+    group = Lockstep(Sampler(sources, 2, **terms), ["lima/a", "lima/b", "lima/c", *oslo])
+    group.step_size = lambda player, _: 1000 if player.name in oslo else 1
+    for _ in range(600):
+        group.sync()
+        if all(each.books.finished for each in group.players.values()):
+            return group
+    raise AssertionError("the run never ends")
+
+
+@pytest.mark.parametrize("oslo", [["oslo/a"], ["oslo/a", "oslo/b"]])
+def test_a_run_ends_without_a_wild_labs_source_and_a_restore_trains_on_all_of_it(oslo):
+    sources = {"web": Source(200), "own": Source(90, labs=["oslo"])}
+    group = beside_a_wild_lab(sources, oslo)
+    assert (group.sampler.skipped, group.sampler.owed, len(group.counted())) == (0, 90, 4 * 200)
+    group.start_again(Sampler(sources, 2), ["lima/a", "lima/b", "oslo/sound"])
+    assert not group.sampler.done
+    for _ in range(150):
+        group.sync()
+    assert group.sampler.done and not (group.sampler.skipped or group.sampler.owed)
+    assert len(group.counted()) == 4 * 290
+
+
+def test_the_others_go_on_to_the_next_weights_without_a_wild_lab():
+    late, own = Source(60, weight={0: 0, 250: 1}), Source(300, weight=1, labs=["oslo"])
+    sources = {"web": Source(40, weight=1), "own": own, "late": late}
+    group = beside_a_wild_lab(sources)
+    assert (group.sampler.skipped, group.sampler.owed, len(group.counted())) == (0, 300, 4 * 100)
+
+
+def test_an_epoch_waits_for_the_unused_samples_that_have_gone_to_another_lab():
+    def mixture(lab):
+        own = {"a": "lima", "b": "oslo", "c": lab}
+        return Sampler({name: Source(40, labs=[each]) for name, each in own.items()}, 4, epochs=9)
+
+    group = Labs(mixture("oslo"), {"oslo/a": 0, "lima/a": 20})
+    group.run(10)
+    group = Labs(restored(group.sampler.state_dict(), mixture("lima")), {"oslo/a": 10})
+    for _ in range(20):
+        assert not group.run(1)["c"] and group.sampler.epoch == 0
+    for _ in range(40):
+        group.speeds["lima/a"], before = 5, group.sampler.epoch
+        group.run(1)
+        assert group.sampler.epoch >= before
+    assert group.sampler.epoch == 9
+
+
+def test_a_labs_only_worker_gets_through_a_stretch_of_outsized_samples():
+    sources = {"web": Source(2000, weight=1), "own": Source(200, weight=1, labs=["oslo"])}
+    group = Lockstep(Sampler(sources, 2, shuffle=False), ["lima/a", "lima/b", "oslo/a"])
+
+    def step_size(player, _):
+        located = player.outer.sampler.batch(0, 1).located
+        return 1000 if any(name == "own" and index < 40 for name, index in located) else 1
+
+    group.step_size = step_size
+    for _ in range(900):
+        group.sync()
+    assert group.sampler.done and len(group.counted()) == 4 * 2200
 
 
 def test_a_source_whose_readers_are_all_held_back_has_no_reader_until_a_sound_one_comes():

@@ -68,6 +68,7 @@ class MixedStory(Story):
         skip = self.dice.choice([0, 0, 0, self.dice.randint(1, 30)])
         self.seen["skips"] += bool(skip)
         super().restore(checkpoint, schedule, sampler, skip=skip)
+        self._check_epoch(0)
 
     def _names(self):
         lab, self.lab = self.lab or self.dice.choice(LABS), None
@@ -104,6 +105,17 @@ class MixedStory(Story):
 
     def _check_epoch(self, before):
         assert self.state.sampler.epoch >= before, "the epoch went back"
+        if (sampler := self.state.sampler).epoch > before and not sampler.owed:
+            used, lacking = self.lanes.samples(self.in_every_weight()), 0
+            for slot, source in enumerate(sampler.order.catalog.sources):
+                if source.dropped or not any(weight for _, weight in source.weights):
+                    continue
+                position = 0
+                while (epoch := source.epoch_at(position)).number < sampler.epoch:
+                    indices = range(slot * SOURCE_SPACE, slot * SOURCE_SPACE + epoch.edition.length)
+                    lacking += sum((epoch.number, index) not in used for index in indices)
+                    position = epoch.stop
+            assert lacking <= sampler.skipped, "a sample is lost or late"
 
     def _check_end(self):
         sampler, used = self.state.sampler, self.lanes.samples(self.in_every_weight())

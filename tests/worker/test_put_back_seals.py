@@ -62,6 +62,8 @@ class Pair:
         def fail(_=None):
             self.donor._engine.sidecar._process.result().kill()
             self.training.join()
+            while error and not any(isinstance(each, events.Stalled) for each in receive(None)):
+                pass  # No file is owed while the donor is believed to stay.
             raise error or swarmfill.JoinRefused("its donor has died")
 
         def dial(effect):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -9,6 +10,8 @@ import msgspec
 
 _REMEMBERED_LEASES = 4
 """The recent counts are halved once they pass so many leases for each worker."""
+PATIENCE_STEPS = 300
+"""For so many of the group's steps, a run waits for a lab whose workers are all held back."""
 
 
 class Tally(msgspec.Struct, array_like=True):
@@ -20,16 +23,33 @@ class Tally(msgspec.Struct, array_like=True):
     behind: float = 0.0
     """All that it has missed of its weight."""
     readers: int = 0
-    """How many workers could take it."""
+    """How many workers could take it, without those that were held back."""
     out: int = 0
     """All that it had given at the last deal, less what had come back."""
-    held: int = 0
-    """How many of its readers were held back. They still take batches, to clear themselves with."""
+    held_steps: int = 0
+    """The steps in which some reader was held back, since one was last trusted."""
+
+    @property
+    def is_given_up(self) -> bool:
+        """The run no longer waits for it. Its samples are owed, until a sound reader comes."""
+        return not self.readers and self.held_steps >= PATIENCE_STEPS
 
 
 def tallies(text: str, streams: int) -> list[Tally]:
     found = msgspec.json.decode(text or "[]", type=list[Tally])
     return found + [Tally() for _ in range(streams - len(found))]
+
+
+@functools.lru_cache(4)
+def given_up(text: str) -> frozenset[int]:
+    """Those streams."""
+    return frozenset(at for at, each in enumerate(tallies(text, 0)) if each.is_given_up)
+
+
+def renewed(text: str) -> str:
+    """For a restore, which may have brought sound workers."""
+    found = [msgspec.structs.replace(each, held_steps=0) for each in tallies(text, 0)]
+    return text and msgspec.json.encode(found).decode()
 
 
 class Balance:
@@ -43,9 +63,12 @@ class Balance:
         for tally, count in zip(self._tallies, readers, strict=True):
             tally.readers = count
 
-    def note_held(self, counts: Sequence[int]) -> None:
-        for tally, count in zip(self._tallies, counts, strict=True):
-            tally.held = count
+    def note_readers(self, stream: int, is_any_held: bool, is_any_trusted: bool) -> None:
+        tally = self._tallies[stream]
+        tally.held_steps = 0 if is_any_trusted else tally.held_steps + is_any_held
+
+    def is_given_up(self, stream: int) -> bool:
+        return self._tallies[stream].is_given_up
 
     def quotas(self, stream: int, wants: Mapping[str, int], batch_size: int) -> dict[str, int]:
         """How many of the batches that these readers want are to be the stream's.
@@ -55,12 +78,15 @@ class Balance:
         """
         tally, share, found, over = self._tallies[stream], self._shares[stream], {}, 0.5
         for name, want in wants.items():
-            owed = (
-                want * share * self._tallies[0].readers + tally.credit / batch_size
-            ) / tally.readers
+            owed = want * share * self._tallies[0].readers + tally.credit / batch_size
+            owed /= max(tally.readers, 1)
             count, over = divmod(min(max(owed, 0) if share else want, want) + over, 1)
             found[name] = int(count)
         return found
+
+    def by_readers(self) -> list[int]:
+        """The labs' streams, with the one that has the fewest first."""
+        return sorted(range(1, len(self._tallies)), key=lambda at: self._tallies[at].readers)
 
     def by_credit(self) -> list[int]:
         """The labs' streams, with the one that is furthest behind first."""

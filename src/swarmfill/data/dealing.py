@@ -31,14 +31,10 @@ class Deal:
             {*update.departed},
         )
         members = tuple(name for name in members if name not in departed) if departed else members
-        self._readers = [len(catalog.readers(stream, holders)) for stream in self._streams]
+        self._holders = holders
         self._checkers = [
             screen(catalog.readers(stream, members), pool.has_fresh(stream))
             for stream in self._streams
-        ]
-        self._held = [
-            len({*catalog.readers(stream, holders)}.intersection(each.held)) if each.held else 0
-            for stream, each in enumerate(self._checkers)
         ]
         self._takers = [
             set(catalog.readers(stream, tuple(wants))).difference(checkers.barred)
@@ -51,22 +47,38 @@ class Deal:
     ) -> dict[str, list[Span]]:
         """Each of the `joiners` begins with a fresh batch. `most` is the length of a full lease."""
         pool, hands, streams = self._pool, self._hands, self._streams
-        weights = [pool.supply.weight(stream) for stream in streams]
-        balance = Balance(pool.balance, weights, self._readers) if len(streams) > 1 else None
+        balance = self._without_the_held() if len(streams) > 1 else None
         ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
         firsts = {name: self._first(name) for name in joiners}
         for stream, own in itertools.groupby(sorted(ready, key=pool.stream_of), pool.stream_of):
             self._deal_again(stream, list(own))
         size = pool.supply.batch_size
-        for stream in sorted(streams[1:], key=self._readers.__getitem__):
+        for stream in balance.by_readers() if balance else ():
             assert balance
             self._deal_plain(stream, balance.quotas(stream, self._room(stream), size))
         for stream in 0, *(balance.by_credit() if balance else ()):
             self._deal_plain(stream, self._room(stream))
         if balance:
-            balance.note_held(self._held)
             pool.balance = balance.after(pool.out(), self._refill * size, most * size)
         return {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
+
+    def _without_the_held(self) -> Balance:
+        """A held worker clears itself on the data of all labs, for as long as there is any.
+
+        Its lab's batches may be what it was held for, and nobody else may be there to take them.
+        """
+        pool, streams, held = self._pool, self._streams, self._checkers[0].held
+        readers = [pool.catalog.readers(stream, self._holders) for stream in streams]
+        sound = [len({*each}.difference(held)) if held else len(each) for each in readers]
+        weights = [pool.supply.weight(stream) for stream in streams]
+        balance = Balance(pool.balance, weights, [len(readers[0]), *sound[1:]])
+        for stream in streams[1:]:
+            # If every trainer is held, no lab is to blame, and the run waits for a sound one.
+            is_any_held = bool(sound[0]) and sound[stream] < len(readers[stream])
+            balance.note_readers(stream, is_any_held, bool(self._checkers[stream].usual))
+            if held and (pool.has_fresh(0) or balance.is_given_up(stream)):
+                self._takers[stream].difference_update(held)
+        return balance
 
     def _room(self, stream: int) -> dict[str, int]:
         return self._hands.room(self._takers[stream])

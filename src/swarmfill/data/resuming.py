@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from swarmfill.data import ledger, old_samplers, parts, revising, sources
+from swarmfill.data import balance, ledger, old_samplers, parts, revising, sources
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.spans import Record, Span, trimmed
@@ -99,6 +99,7 @@ def resumed(
     A plain sampler of another length has other data, unless that was only `appended` to.
     """
     state = migrated(saved, settings["seed"])
+    state["balance"] = balance.renewed(state["balance"])
     before, old_size = state["made_with"], state["batch_size"]
     changed = {name: new for name, new in settings.items() if not is_same(new, before[name])}
     for name, new in changed.items():

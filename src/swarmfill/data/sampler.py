@@ -227,7 +227,7 @@ class Sampler:
 
     @property
     def done(self) -> bool:
-        """Every epoch is complete, but for the samples that are `owed` to a lone worker."""
+        """Every epoch is complete, but for the samples that are `owed`."""
         return standing.is_done(dict(self._shown().state))
 
     @property
@@ -247,8 +247,11 @@ class Sampler:
 
     @property
     def owed(self) -> int:
-        """How many samples are withheld from the last worker, until another worker joins."""
-        return int(self._shown().state["owed"])
+        """How many samples wait for another worker, and do not keep the run from ending.
+
+        They were withheld from the last worker, or belong to a lab whose workers are all held back.
+        """
+        return standing.owed(dict(self._shown().state))
 
     @property
     def skipped(self) -> int:

@@ -81,21 +81,8 @@ class Settlement:
         return used
 
     def held_back(self, name: str, share: Iterable[Span], size: float) -> None:
-        """Its offer from these batches was too large. With no `size`, they get no mark.
-
-        Only a worker that has been in line can vouch for a batch. A lab's new workers cannot show
-        that once all fresh data is gone, and letting them would let a wrong rate in.
-        """
-        pool = self._pool
-        for span in share:
-            stream = pool.stream_of(span)
-            is_last = stream and span.record.held and not any(map(pool.has_fresh, (0, stream)))
-            span = span.noting(holds=span.record.holds + 1) if is_last else span
-            if span.record.holds >= quarantine.MAX_FAILURES:
-                why = "whose offers were too large, and which no worker of their lab could check"
-                pool.skip(pool.order.samples(span), why)
-            else:
-                pool.put([span.noting(held=(name, size)) if size else span])
+        """Its offer from these batches was too large. With no `size`, they get no mark."""
+        self._pool.put(span.noting(held=(name, size)) if size else span for span in share)
 
     def unheard(self, name: str, share: Iterable[Span]) -> None:
         """The worker may have died on one of these batches, which its departure will show.

@@ -67,9 +67,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     held: tuple[str, float] | None = None
     """The last worker whose offer from it was too large, and that offer's size. It is no failure,
-    and counts towards giving the batch up only as `holds`."""
-    holds: int = 0
-    """How often a lab's own batch was held again once that lab had no fresh one."""
+    and never counts towards giving the batch up."""
 
 
 _EMPTY = Record()

@@ -7,7 +7,7 @@ import math
 from collections.abc import Mapping
 from typing import Any
 
-from swarmfill.data import balance, catalog
+from swarmfill.data import balance, catalog, phases, spans
 from swarmfill.data.catalog import Catalog
 from swarmfill.data.supply import Supply, dealt_in
 from swarmfill.ops.report import SourceShare
@@ -15,7 +15,23 @@ from swarmfill.ops.report import SourceShare
 
 def is_done(state: Mapping[str, Any]) -> bool:
     supply = Supply(state)
-    return not (state["retrying"] or any(_is_open(state, supply, at) for at in supply.streams))
+    return not (state["retrying"] or any(_is_open(state, supply, at) for at in supply.awaited))
+
+
+def owed(state: Mapping[str, Any]) -> int:
+    """What the last worker was spared, and what is left of the streams that a run ends without."""
+    if not ((given_up := balance.given_up(state["balance"])) and is_done(state)):
+        return int(state["owed"])
+    supply, texts = Supply(state), (*state["returned"], *state["quarantine"], *state["aside"])
+    order, unused = supply.order, (s for s in map(spans.from_text, texts) if not s.record.owed)
+    dealt = sum(order.count(span) for span in unused if order.exists(span.start))
+    fresh = 0
+    for stream in filter(supply.has_fresh, given_up):
+        for slot, position in supply.present(stream).reached(supply.nexts[stream]).items():
+            source = supply.catalog.sources[slot]
+            end = source.end(state["epochs"]) or source.epoch_at(position).stop
+            fresh += max(end - position, 0) if source.weight_at(supply.count_in_force) else 0
+    return int(state["owed"] + state["lent"] + dealt + fresh)
 
 
 def settled(state: Mapping[str, Any]) -> int:
@@ -25,13 +41,20 @@ def settled(state: Mapping[str, Any]) -> int:
 
 
 def least_epoch(state: Mapping[str, Any]) -> int:
-    supply, reached = Supply(state), dict[int, int]()
-    for stream, position in enumerate(_firsts(state)):
-        reached |= (supply.order.phase(position) or supply.present(stream)).reached(position)
+    supply, texts = Supply(state), state["phases"]
+    reached = supply.reached()
+    # A source that has changed its labs may have unused samples in several streams and phases.
+    for first, fresh in zip(_firsts(state), supply.nexts, strict=True):
+        since, until = (phases.place_of(texts, each) for each in (first, fresh))
+        for phase in map(phases.from_text, texts[max(since, 0) : until + 1]):
+            given = zip(phase.reached(max(first, phase.start)).items(), phase.counts, strict=True)
+            for (slot, position), count in given:
+                if count and slot not in phase.void:
+                    reached[slot] = min(reached[slot], position)
     found = []
     for slot, source in enumerate(supply.catalog.sources):
         if not source.dropped and any(weight for _, weight in source.weights):
-            position, end = reached.get(slot, 0), source.end(state["epochs"])
+            position, end = reached[slot], source.end(state["epochs"])
             found.append(source.epoch_at(position if end is None else min(position, end)).number)
     return min(found)
 
@@ -68,7 +91,7 @@ def progress(state: Mapping[str, Any]) -> dict[str, SourceShare]:
             within * tally.recent / recent if recent else weight and weight / all_weights,
             round(within * tally.behind),
             labs,
-            tally.readers - tally.held if labs else None,
+            tally.readers if labs else None,
             _is_open(state, supply, source.stream),
         )
     return found

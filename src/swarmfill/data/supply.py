@@ -11,7 +11,7 @@ from typing import Any
 import xxhash
 from msgspec.structs import replace
 
-from swarmfill.data import catalog, phases, spans
+from swarmfill.data import balance, catalog, phases, spans
 from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
@@ -50,6 +50,12 @@ class Supply:
     def batch_size(self) -> int:
         ramp = self._state["ramp"]
         return int(ramp[stage_at(ramp, self.dealt)][1] if ramp else self._state["batch_size"])
+
+    @property
+    def awaited(self) -> list[int]:
+        """The streams that the run does not end without."""
+        given_up = balance.given_up(self._state["balance"])
+        return [stream for stream in self.streams if stream not in given_up]
 
     def saved(self) -> dict[str, Any]:
         return {"next": self.nexts[0], "lab_next": self.nexts[1:], "phases": self._state["phases"]}
@@ -128,13 +134,16 @@ class Supply:
         self._state["phases"] = [texts[at] for at in sorted(used)]
 
     def _plan(self) -> None:
-        """If no source with a weight has samples left, the next change of weights comes early."""
-        changes = self.catalog.changes
+        """If no source with a weight has samples left, the next change of weights comes early.
+
+        That does not wait for a stream that has been given up.
+        """
+        changes, awaited = self.catalog.changes, self.awaited
         planned = max(self.present(stream).stage for stream in self.streams)
         due = max(bisect.bisect(changes, self.dealt) - 1, planned)
         for stage in range(due, len(changes)):
             ends = [self._end_under(stream, stage) for stream in self.streams]
-            if any(end is None or at < end for at, end in zip(self.nexts, ends, strict=True)):
+            if any((end := ends[at]) is None or self.nexts[at] < end for at in awaited):
                 break
         self._ends = ends
 

@@ -38,7 +38,8 @@ class SourceWatch:
                 self._unread_since[each.name] = math.inf
                 log.warning(
                     "No worker of %s is here to read the source %r, or each one is held back. The "
-                    "others train on, but the run does not end while that has samples left. Start "
-                    "a sound worker there, or drop the source at a handover.",
+                    "others train on. At the end, the run waits for a lab that is absent, and "
+                    "leaves the samples of one that is held back as `sampler.owed`. Start a sound "
+                    "worker there, or drop the source at a handover.",
                     *(" or ".join(each.labs), each.name),
                 )

@@ -34,6 +34,8 @@ class News(Generic[T]):
     unsent: dict[int, Work] = field(default_factory=dict)
     """By part, the work of a copy that missed its sync. The model still has those steps."""
     last: Outcome | None = None
+    loss: float = math.nan
+    """Of the last sync that had one. Those after the data's end carry only earlier steps."""
     reloaded: bool = False
     held: bool = False
     """This worker's offer was too large, so the trainer must drop all that it has yet to send."""
@@ -218,6 +220,8 @@ class Outbox(Generic[T]):
         for sync in outcome.syncs:
             self._pass_on(sync)
             news.syncs, news.last = sync.number + 1, outcome
+        if not math.isnan(loss := outcome.loss):
+            news.loss = loss
         if name in outcome.held:
             self.staged.clear()
             self._outsized = news.held = True

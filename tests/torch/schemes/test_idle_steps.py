@@ -42,6 +42,15 @@ def test_a_run_that_gets_more_epochs_goes_on_from_its_last_batch(configs, tmp_pa
     assert Job(sampler=swarmfill.Sampler(20, epochs=2)).resumes_at(configs[0], path) == 20
 
 
+def test_the_loss_outlasts_the_syncs_that_follow_the_last_batch(configs):
+    job = Job(sampler=swarmfill.Sampler(40))
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(40)):
+            job.model(torch.ones(64)).sum().backward()
+            worker.commit(2.5)
+        assert worker.loss == 2.5
+
+
 def test_a_drain_that_is_called_off_has_added_no_steps(configs, tmp_path):
     job = Job(overlap=0)
     with job.replica.found(configs[0]) as worker:

@@ -500,7 +500,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _noted(self, news: News[torch.Tensor]) -> News[torch.Tensor]:
         """Keeps what the program can ask for."""
         assert self._sync_thread
-        self.loss = news.last.loss if news.last else self.loss
+        self.loss = self.loss if math.isnan(news.loss) else news.loss
         self._step, self._finished = self._books.step, self._books.finished
         self._share = self._sync_thread.share
         if news.lease and news.lease != Lease():
