@@ -33,6 +33,10 @@ def test_a_tool_that_skips_ahead_stops_at_each_multiple_that_it_acts_on():
     assert next_step(3, 50, [1]) == 50 and next_step(7, 2, [5]) == 8
 
 
+def test_a_skip_past_an_evaluation_and_a_save_stops_at_both():
+    assert [next_step(*each, [25, 20, 3]) for each in [(137, 151), (140, 152)]] == [140, 150]
+
+
 def uneven(config, tool, length):
     """The third step's loss and gradient are NaN."""
     swarm, calls = Swarm(1, "checkpoint", config=config, inner_steps=4), []
@@ -130,6 +134,7 @@ def refused_by_hugging_face(config):
     for name, value in [
         ("auto_find_batch_size", True),
         ("train_sampling_strategy", "group_by_length"),
+        ("accelerator_config", {"split_batches": True}),
     ]:
         with pytest.raises(ConfigError, match=name):
             HuggingFace(swarm, 1, 8, **{name: value})

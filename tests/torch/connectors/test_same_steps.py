@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from swarmfill.torch.connectors import Swarm
-from tests.torch.connectors.tools import BATCH, JOBS, needs_titan, weights_of
+from tests.torch.connectors.tools import BATCH, JOBS, HuggingFace, needs_titan, weights_of
 
 STEPS = 6
 
@@ -60,6 +60,38 @@ def test_torchtitan(lab, ranks, layout):
 @pytest.mark.parametrize(("ranks", "options"), [(1, {}), (2, {}), (2, {"fsdp": True})], ids=str)
 def test_hugging_face(lab, ranks, options):
     assert_same(lab, ranks, "transformers", **options)
+
+
+def by_epochs(config):
+    """No sync is due before the end, so the group hears of no sample until then."""
+    swarm = config and Swarm(1, "checkpoint", config=config, inner_steps=50, parts=1)
+    options = {"num_train_epochs": 3, "eval_strategy": "epoch", "logging_strategy": "epoch"}
+    (job := HuggingFace(swarm, -1, 2 * BATCH, **options)).trainer.train()
+    return job.evaluations, [step for step, *_ in job.logs]
+
+
+def test_hugging_face_ends_each_epoch_at_its_last_step(lab):
+    Path("found").write_text("new")
+    due = [([2, 4, 6], [2, 4, 6])]
+    assert lab.run(1, by_epochs, lab.config("a")) == lab.run(1, by_epochs, None) == due
+
+
+def reducing(config, at_each):
+    """Whether DDP was to reduce each microbatch's gradient."""
+    options = {"gradient_accumulation_kwargs": {"sync_each_batch": at_each}}
+    swarm = Swarm(1, "checkpoint", config=config)
+    trainer, said = (job := HuggingFace(swarm, 2, 16, accelerator_config=options)).trainer, []
+    job.model.register_forward_pre_hook(
+        lambda *_: said.append(trainer.model_wrapped.require_backward_grad_sync)
+    )
+    trainer.train()
+    return said
+
+
+@pytest.mark.parametrize(("at_each", "due"), [(False, [False, True] * 2), (True, [True] * 4)])
+def test_hugging_face_reduces_the_microbatches_that_it_is_told_to(lab, at_each, due):
+    Path("found").write_text("new")
+    assert lab.run(2, reducing, lab.config("a"), at_each) == [due, due]
 
 
 @pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")

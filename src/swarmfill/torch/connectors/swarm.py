@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 
 _THE_TOOLS = ("sampler", "samples_per_step", "clip_norm", "scheduler", "scaler", "data_mesh")
 _THE_SAMPLERS = ("shuffle", "block", "fingerprint", "appended")
+_LAST_WRITERS = 3
+"""So many workers write the last checkpoint, since nobody stays to see whether one dies at it."""
 
 
 class Plan(NamedTuple):
@@ -47,8 +49,9 @@ class Swarm:
 
     The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
     `how_to_start`. A founder waits until the run has `founders` members. With `sources`, the
-    trainer's data set is a dict of those. `skip_samples` is for a restore. `options` are those of
-    `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
+    trainer's data set is a dict of those. `skip_samples` is for a restore. Without `saves`, it
+    leaves all checkpoints to the holders. `options` are those of `StreamingDiLoCo` and `Sampler`,
+    and `config` is `Config.load()` by default.
     """
 
     def __init__(
@@ -58,6 +61,7 @@ class Swarm:
         *,
         founders: int = 1,
         closed: bool = False,
+        saves: bool = True,
         sources: Mapping[str, Source | None] | None = None,
         skip_samples: int = 0,
         config: Config | None = None,
@@ -68,7 +72,7 @@ class Swarm:
         self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
         self._founders, self._options = require_whole("founders", founders, 1), options
         self._sampling = {name: options.pop(name) for name in _THE_SAMPLERS if name in options}
-        self._sources, self._skip_samples = sources, skip_samples
+        self._sources, self._skip_samples, self._saves = sources, skip_samples, saves
         self._config = config or Config.load()
         self._leads = not (dist.get_rank() if _has_ranks() else int(os.environ.get("RANK", 0)))
         self._may_found = orders.FOUND.exists()
@@ -78,10 +82,11 @@ class Swarm:
             prepare(self._config)
         self._noticed = threading.Event()
         self._has_begun = False
+        self._replica: StreamingDiLoCo
         self.worker: Worker
         """From the start of the training."""
         self.writes = False
-        """Whether this is the one worker that writes the checkpoints, as of its last step."""
+        """Whether this is the one worker that writes the tool's own files, once it has trained."""
 
     def building(self) -> contextlib.AbstractContextManager[object]:
         """A model that is made in this block is on `meta`, unless this worker is to found."""
@@ -120,9 +125,8 @@ class Swarm:
             raise ConfigError("A Swarm trains once. Start the program again, or make another.")
         self._has_begun, _ = True, self.is_new()
         options |= {"sampler": (sampler := self._sampler(plan)), **self._options}
-        replica = StreamingDiLoCo(
-            model, optimizer, scheduler, samples_per_step=self.workers * plan.batch_size, **options
-        )
+        options["samples_per_step"] = self.workers * plan.batch_size
+        self._replica = replica = StreamingDiLoCo(model, optimizer, scheduler, **options)
         ranks = replica.team.node.size if replica.team else 1
         if _has_ranks() and dist.get_world_size() != ranks:
             raise ConfigError(
@@ -141,9 +145,9 @@ class Swarm:
             yield self.worker
             self.writes = self.worker.rank == 0
             if self.writes or self._noticed.is_set():
-                saved = self.worker.save(self.checkpoint)
-                if self._leads:
-                    log.info("Saved step %d as %s", self.worker.step, saved)
+                self._save()
+            else:
+                self.save(_LAST_WRITERS)
         if self._noticed.is_set():
             raise SystemExit
         peeled(model)[-1].load_state_dict(replica.synced(), strict=False)
@@ -155,16 +159,23 @@ class Swarm:
             if self._noticed.is_set():
                 return
 
-    def save(self) -> None:
-        """When the tool would write a checkpoint."""
-        self.writes = self.worker.rank == 0
+    def samples_reached(self) -> int:
+        """The schedule also counts the group's samples that have yet to be reported."""
+        return max(self.worker.samples_used, self._replica.scheduled_samples())
+
+    def save(self, writers: int = 1) -> None:
+        """When the tool would write a checkpoint. So many workers of the lowest ranks do."""
         try:
-            if self.writes:
-                self.worker.save(self.checkpoint)
+            if self.worker.rank < writers:
+                self._save()
         except WorkerClosed:
             raise
         except (SwarmfillError, OSError) as error:
-            log.error("No checkpoint was saved, and the training goes on: %s", error)
+            log.error("No checkpoint was saved, and this worker goes on: %s", error)
+
+    def _save(self) -> None:
+        if self._saves and (saved := self.worker.save(self.checkpoint)) and self._leads:
+            log.info("Saved step %d as %s", self.worker.step, saved)
 
     def _sampler(self, plan: Plan) -> Sampler:
         given: dict[str, Any] = {"shuffle": True, **self._sampling}
@@ -186,10 +197,11 @@ class Swarm:
 def next_step(last: int, due: int, intervals: Iterable[int | None]) -> int:
     """The tool's number for a step that the worker numbers `due`.
 
-    A slow worker skips steps, and a tool acts only on multiples. So it stops at one on its way.
+    A slow worker skips steps, and a tool acts only on multiples. So it stops on its way at the
+    latest multiple of each interval.
     """
-    multiples = (due - due % each for each in sorted(filter(None, intervals), reverse=True))
-    return next((each for each in multiples if each > last), max(due, last + 1))
+    multiples = (due - due % each for each in filter(None, intervals))
+    return min((each for each in multiples if each > last), default=max(due, last + 1))
 
 
 def datasets_in(dataset: Any) -> list[Any]:

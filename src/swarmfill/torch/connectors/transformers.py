@@ -35,6 +35,7 @@ class Trainer(transformers.Trainer):
     """`args` describe one worker, but `max_steps` and epochs are those of the whole group."""
 
     control: Any
+    optimizer: Any
     _epoch: int
 
     def __init__(self, model: Any = None, *arguments: Any, swarm: Swarm, **options: Any) -> None:
@@ -78,13 +79,15 @@ class Trainer(transformers.Trainer):
                     self._tell("on_epoch_begin")
                 if self.control.should_training_stop:
                     break
+        self.optimizer.state.clear()  # A schedule-free one would move the weights to evaluate them.
         self._follow_data(plan)
         self.state.max_steps = self.state.global_step
         self._tell("on_epoch_end")
         self.control.should_save = False
         self.control.should_evaluate = args.eval_strategy != "no"  # These are the group's weights.
         attend()
-        return self._finalize_training(None, self._samples, began)
+        # It takes the whole run's samples, and scales them to the steps that were taken here.
+        return self._finalize_training(None, plan.batch_size * self.state.max_steps, began)
 
     def _plan(self) -> Plan:
         args, length = self.args, self.swarm.length_of(self.train_dataset)
@@ -102,7 +105,7 @@ class Trainer(transformers.Trainer):
     def _begin(self, step: int, plan: Plan, ignored_keys: list[str] | None) -> None:
         state = self.state
         state.global_step = self._initial_global_step = self._globalstep_last_logged = step
-        self._initial_num_input_tokens_seen = self._samples = 0
+        self._initial_num_input_tokens_seen = 0
         self._tr_loss = torch.zeros((), device=self.args.device)
         self._total_loss_scalar, self._rate = 0.0, self._get_learning_rate()
         self._follow_data(plan)
@@ -122,7 +125,6 @@ class Trainer(transformers.Trainer):
         self._tell("on_optimizer_step")
         if is_logged := bool(loss.isfinite() or not args.logging_nan_inf_filter):
             self._tr_loss += loss
-        self._samples += plan.batch_size
         intervals = (
             state.save_steps * (args.save_strategy == "steps"),
             state.eval_steps if args.eval_strategy == "steps" else None,
@@ -139,16 +141,18 @@ class Trainer(transformers.Trainer):
         args, accelerator = self.args, self.accelerator
         items = self._get_num_items_in_batch(microbatches, args.device)
         self.current_gradient_accumulation_steps = len(microbatches)
+        reduces_each = accelerator.gradient_state.plugin_kwargs.get("sync_each_batch")
+        accumulating = contextlib.nullcontext if reduces_each else accelerator.no_sync
         # A rank with a short share still takes part in every collective.
         for _ in range(len(microbatches), args.gradient_accumulation_steps * (args.world_size > 1)):
-            with accelerator.no_sync(model):
+            with accumulating(model):
                 with self.compute_loss_context_manager():
                     loss = self.compute_loss(model, self._prepare_inputs(dict(microbatches[0])))
                 accelerator.backward(loss * 0)
         total = torch.zeros((), device=args.device)
         for at, inputs in enumerate(microbatches, 1):
             accelerator.gradient_state._set_sync_gradients(is_last := at == len(microbatches))
-            with contextlib.nullcontext() if is_last else accelerator.no_sync(model):
+            with contextlib.nullcontext() if is_last else accumulating(model):
                 total += self.training_step(model, inputs, items)
             self.current_flos += float(self.floating_point_ops(inputs))
             if not is_last:
@@ -164,10 +168,10 @@ class Trainer(transformers.Trainer):
 
     def _follow_data(self, plan: Plan) -> None:
         """The run ends with its data, so `max_steps` is a forecast that always lies ahead."""
-        state, worker = self.state, self.swarm.worker
-        left = (plan.samples - worker.samples_used) / (plan.batch_size * worker.size)
+        state, worker, samples = self.state, self.swarm.worker, self.swarm.samples_reached()
+        left = (plan.samples - samples) / (plan.batch_size * worker.size)
         state.max_steps = state.global_step + max(math.ceil(left), 1)
-        state.epoch = worker.samples_used / plan.length
+        state.epoch = samples / plan.length
         if self.args.include_num_input_tokens_seen != "no":
             state.num_input_tokens_seen = worker.tokens_used
 
@@ -190,6 +194,7 @@ class Trainer(transformers.Trainer):
             "FSDP1. Use FSDP2": plugin and plugin.fsdp_version != 2,
             "DataParallel. Start a rank for each GPU, with torchrun": args.n_gpu > 1,
             "context or sequence parallelism": self.get_cp_size() * self.get_sp_size() > 1,
+            "split_batches in accelerator_config": self.accelerator.split_batches,
             "auto_find_batch_size, since the batch size is the run's": args.auto_find_batch_size,
             "load_best_model_at_end, since all end with one model": args.load_best_model_at_end,
             "save_strategy='best'. Use `swarmfill.follow` for that": args.save_strategy == "best",

@@ -193,6 +193,9 @@ class Inner:
             each.undoing.after_writes()
         self._schedules.wind(step)
 
+    def scheduled_step(self) -> int:
+        return self._schedules.step
+
     def shared_schedules(self) -> bytes:
         return self._schedules.shared
 

@@ -58,7 +58,7 @@ class Schedules:
 
     def __init__(self, schedulers: Sequence[LRScheduler], reach: int) -> None:
         self._schedulers, self._period = schedulers, reach + _SPARE_STEPS
-        self._step = 0
+        self.step = 0
         self._leads: list[int] | None = None
         """How many steps each of the founder's schedulers had taken before the run's step 0."""
         self._first = self._mark()
@@ -73,25 +73,25 @@ class Schedules:
             self._leads = [max(_steps_of(s, 0) - step, 0) for s in self._schedulers]
             if any(self._leads):
                 self._keep([])
-        if step < self._step:
+        if step < self.step:
             self._go_to(self._latest_before(step))
         for scheduler, lead in (led := list(zip(self._schedulers, self._leads, strict=True))):
-            due = self._step + lead
+            due = self.step + lead
             for _ in range(due - _steps_of(scheduler, due)) if lead else ():
                 stepping.step_scheduler(scheduler, torch.nan)
-        while self._schedulers and self._step < step:
-            is_kept = step - self._step <= 2 * self._period
-            if is_kept and self._step and self._step % self._period == 0:
-                earlier = [each for each in self._marks if each.step < self._step]
+        while self._schedulers and self.step < step:
+            is_kept = step - self.step <= 2 * self._period
+            if is_kept and self.step and self.step % self._period == 0:
+                earlier = [each for each in self._marks if each.step < self.step]
                 self._keep([*earlier[-1:], self._mark()])
             for scheduler, lead in led:  # The loop may have stepped it already.
-                if _steps_of(scheduler, self._step) <= self._step + lead:
+                if _steps_of(scheduler, self.step) <= self.step + lead:
                     stepping.step_scheduler(scheduler, torch.nan)
-            self._step += 1
+            self.step += 1
 
     def require_unstepped(self) -> None:
         for scheduler, lead in zip(self._schedulers, self._leads or (), strict=False):
-            if _steps_of(scheduler, self._step) > self._step + lead:
+            if _steps_of(scheduler, self.step) > self.step + lead:
                 raise ValueError(
                     "With samples_per_step, only commit() may step the scheduler. Nothing was "
                     "committed. Take scheduler.step() out of the loop."
@@ -105,7 +105,7 @@ class Schedules:
             self._keep(self._marks)
         if self._print and their_print == self._print:
             self._keep([_Mark(*each) for each in marks])
-            if (mark := self._latest_before(step)).step > self._step:
+            if (mark := self._latest_before(step)).step > self.step:
                 self._go_to(mark)
         self.wind(step)
 
@@ -129,10 +129,10 @@ class Schedules:
         held = (getattr(each, "optimizer", None) for each in self._schedulers)
         live = [*self._schedulers, *self._groups(), *(each.param_groups for each in held if each)]
         frozen = functools.partial(_frozen, live=set(map(id, live)))
-        return _Mark(self._step, list(map(frozen, states)), list(map(frozen, groups)))
+        return _Mark(self.step, list(map(frozen, states)), list(map(frozen, groups)))
 
     def _go_to(self, mark: _Mark) -> None:
-        self._step, (states, groups) = mark.step, _thawed([mark.states, mark.groups])
+        self.step, (states, groups) = mark.step, _thawed([mark.states, mark.groups])
         for scheduler, state in zip(self._schedulers, states, strict=True):
             _load(scheduler, state)
         for group, settings in zip(self._groups(), groups, strict=False):

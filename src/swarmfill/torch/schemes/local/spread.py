@@ -35,7 +35,7 @@ class _SpreadInner:
         self.gradient_norm, self.had_gradient = inner.gradient_norm, inner.had_gradient
         self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
         self.recipes, self.highest_rate = inner.recipes, inner.highest_rate
-        self.require_unstepped = inner.require_unstepped
+        self.require_unstepped, self.scheduled_step = inner.require_unstepped, inner.scheduled_step
         team.guard, inner.total, inner.speaker = inner.guarded, team.node.total, team.node.speaker
         for name in _ORDERS:
             setattr(self, name, team.node.order(getattr(inner, name)))

@@ -408,6 +408,10 @@ class LocalTraining(Scheme, Generic[S]):
         """The schedule's step at this inner step."""
         return step
 
+    def scheduled_samples(self) -> int:
+        """How far into the group's samples the schedule is, on any rank. 0 if it goes by steps."""
+        return self._inner.scheduled_step() * (self._samples_per_step or 0)
+
     def _wind(self, step: int) -> None:
         self._inner.wind_schedulers(self._scheduled(step))
         self.state.schedules = self._inner.shared_schedules()

@@ -1,0 +1,66 @@
+"""What is left when a run of two workers ends."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from swarmfill.torch.connectors import Swarm
+from swarmfill.torch.export import export
+from swarmfill.torch.member import Worker
+from tests.torch.connectors.tools import BATCH, HuggingFace, llama, weights_of
+from tests.torch.nodes import KILLED, die, hear, tell
+
+STEPS = 16
+
+
+def life(config, dies_saving, swarm_options, options):
+    """The founder goes ever more slowly from its third batch until the other has trained."""
+    name, read = config.credentials.name, []
+
+    def on_read(index):
+        read.append(index)
+        batches, within = divmod(len(read), BATCH)
+        if batches > 2 and not within:
+            tell(f"{name} trains")
+            until = time.monotonic() + min(0.1 * 1.5**batches, 8)
+            while time.monotonic() < until and not Path("b trains").exists():
+                time.sleep(0.02)
+
+    if dies_saving:
+        Worker.save = lambda *_: die()
+    swarm = Swarm(2, "checkpoint", config=config, inner_steps=4, **swarm_options)
+    job = HuggingFace(swarm, STEPS, 400, on_read, **options)
+    metrics = job.trainer.train().metrics
+    samples_per_step = metrics["train_samples_per_second"] / metrics["train_steps_per_second"]
+    return weights_of(job.model), samples_per_step
+
+
+def ends(lab, founder_dies=False, swarm_options=(), **options):
+    Path("found").write_text("new")
+    founder = lab.start(1, life, lab.config("a"), founder_dies, dict(swarm_options), options)
+    hear("a trains")
+    joiner = lab.start(1, life, lab.config("b", "a"), False, dict(swarm_options), options)
+    return *lab.ends(founder), *lab.results(joiner)
+
+
+def exported():
+    export("checkpoint", "exported")
+    return weights_of(type(llama()).from_pretrained("exported"))
+
+
+def test_the_last_checkpoint_is_written_although_the_first_worker_dies_writing_it(lab):
+    founder, (weights, samples_per_step) = ends(lab, founder_dies=True)
+    assert founder == KILLED and lab.run(1, exported) == [weights]
+    assert samples_per_step == pytest.approx(BATCH, rel=0.02)
+
+
+def test_a_schedule_free_optimizers_last_evaluation_leaves_the_groups_weights(lab):
+    options = {"optim": "schedule_free_adamw", "lr_scheduler_type": "constant"}
+    (first, _), (second, _) = ends(lab, evaluate_every=1000, **options)
+    assert first == second
+
+
+def test_workers_that_leave_the_saves_to_holders_write_nothing(lab):
+    (first, _), (second, _) = ends(lab, swarm_options={"saves": False}, save_steps=2)
+    assert first == second and not list(Path().glob("checkpoint*"))
