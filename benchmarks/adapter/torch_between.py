@@ -4,7 +4,7 @@ The model has Llama 7B's 291 tensors under FSDP2, but they are small, so this is
 would not shorten. A pause stands for the rest of a step, in which the syncs go on.
 
 It also splits streaming's time where a GPU would make the host wait, and works out from that how
-long the GPUs of a 7B worker would idle. Their own times are the constants below, which are on paper.
+long the GPUs of a 7B worker would idle. Their own times are the constants below, from data sheets.
 """
 
 import argparse
