@@ -158,6 +158,23 @@ def noisy(world: World) -> list[str]:
     return hit
 
 
+def capped(world: World) -> list[str]:
+    """Among rented machines, three links in sixteen fall to 1.4 times the needed rate."""
+    hit, names = rented(world), [*world.workers][4::5][: 3 * len(world.workers) // 16]
+    world.timeline.run(WARM_S)
+    return [*hit, *throttle(world, dict.fromkeys(names, 1.4 * needed_gbps(world)))]
+
+
+def crowd(world: World) -> list[str]:
+    """Three times as many rented machines join within 20 s."""
+    hit, chance, size = rented(world), random.Random(2), len(world.workers)
+    for number in range(size, 4 * size):
+        like = chance.choice([*world.workers.values()]).sidecar.host
+        host = dataclasses.replace(like, name=f"w{number}")
+        world.timeline.later(chance.uniform(0, 20), world.join, host)
+    return hit
+
+
 def then_death(world: World, names: list[str]) -> list[str]:
     spared = {*names, *world.checker.latest.standbys}
     dead = next(name for name in reversed(far_regions(world)[0]) if name not in spared)
@@ -226,6 +243,9 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "rented": rented,
     "rented+death": lambda world: then_death(world, rented(world)),
     "noisy": noisy,
+    "capped": capped,
+    "capped+death": lambda world: then_death(world, capped(world)),
+    "crowd": crowd,
     "crawl": lambda world: throttle(world, {victim(world): needed_gbps(world) / 30}),
     "death": death,
     "leader-death": lambda world: death(world, leader(world)),
@@ -254,7 +274,7 @@ def counted(syncs: list[frozenset[str]], names: set[str]) -> str:
 def measure(world: World, fault: str, seconds: float) -> list[str]:
     """The cells of one row."""
     world.timeline.run(WARM_S)
-    began, hit = world.timeline.now, {*FAULTS[fault](world)}
+    hit, began = {*FAULTS[fault](world)}, world.timeline.now
     workers, world.network.far_bytes = dict(world.workers), 0.0
     trainers = {name for name, worker in workers.items() if not worker.standby}
     for worker in workers.values():
@@ -274,7 +294,7 @@ def measure(world: World, fault: str, seconds: float) -> list[str]:
     living = {name for name in hit & trainers if not workers[name].sidecar.lane.dead}
     count, view = max(len(syncs), 1), world.checker.latest
     spent_ms = [1e3 * worker.sidecar.deciding_s / count for worker in workers.values()]
-    named = {*view.slow_links} | (workers.keys() - view.members.keys())
+    named = {*view.slow_links, *view.undialable} | (workers.keys() - view.members.keys())
     return [
         *(fault, f"{min(shares):.1%}", f"{max(pauses, default=0):.1f}"),
         *(counted(syncs, trainers - hit), counted(syncs, living)),

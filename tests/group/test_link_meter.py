@@ -15,7 +15,7 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
     monkeypatch.setattr(link_meter, "time", clock)
     meter = link_meter.LinkMeter()
     streams = {
-        at: types.SimpleNamespace(key=at, delivered_bytes=0, resent_bytes=SIZE)
+        at: types.SimpleNamespace(key=at, address=at, delivered_bytes=0, resent_bytes=SIZE)
         for at in range(edges)
     }
     meter.sample(streams.values(), streams.values(), ())
@@ -43,6 +43,15 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
 )
 def test_the_time_of_an_update_on_the_way_up(monkeypatch, spells, expected_s):
     assert metered(monkeypatch, spells).seconds_for(SIZE)[0] == pytest.approx(expected_s)
+
+
+def test_a_link_that_is_full_for_a_part_of_each_period_shows_its_rate(monkeypatch):
+    period = [(1, 500_000, 0), (1, 3_000_000, 4), (2, 1_000_000, 4)]
+    assert metered(monkeypatch, period * 4).rate == pytest.approx(1_000_000, abs=1)
+
+
+def test_a_cell_with_many_slow_owners_does_not_make_its_other_links_look_slow(monkeypatch):
+    assert metered(monkeypatch, [(10, 1_000_000, 8)], edges=13).seconds_for(SIZE)[0] == 0
 
 
 def test_bursts_of_acknowledgements_do_not_hide_that_a_link_is_slow(monkeypatch):

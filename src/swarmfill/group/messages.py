@@ -118,6 +118,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
     remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)] = ()
     """The regions that are the root of no stripe, since some route to or from them is broken."""
+    needed_rate: Count = 0
+    """The bytes a second in which training makes updates, if it does not wait for the sums."""
     renewed: bytes = b""
     """The ranks that have held a sum up. The streams to and from them are not used again."""
     unawaited: bytes = b""

@@ -21,6 +21,8 @@ from swarmfill.group.messages import CellPlan
 
 MAX_SEATS = 16
 """The most owners in a cell. It bounds the number of peers that a member has streams to."""
+COLUMNS = 64
+"""The most seats in a cell. An owner may have several."""
 _GONE = 0xFFFF
 """In place of the rank of a member that has none any more."""
 
@@ -34,7 +36,16 @@ class Cell(NamedTuple):
 
     @property
     def members(self) -> tuple[str, ...]:
-        return *filter(None, self.seats), *self.others
+        return *dict.fromkeys(filter(None, self.seats)), *self.others
+
+    @property
+    def owners(self) -> dict[str, int]:
+        """With the sum of each one's shares."""
+        found: dict[str, int] = {}
+        for name, share in zip(self.seats, self.shares, strict=True):
+            found[name] = found.get(name, 0) + share
+        found.pop("", None)
+        return found
 
     def owner(self, place: float) -> str:
         """The owner of the stripe at this place, which runs from 0 to 1.
@@ -150,6 +161,8 @@ def decode(plans: Iterable[CellPlan], slots: Sequence[str]) -> tuple[Cell, ...]:
             raise ProtocolError("a plan's cell names a rank that nobody has") from None
 
     cells = tuple(Cell(c.region, names(c.seats), c.shares, names(c.others)) for c in plans)
-    if not all(len(c.seats) == len(c.shares) <= MAX_SEATS and all(c.shares) for c in cells):
+    if not all(len(c.seats) == len(c.shares) <= COLUMNS and all(c.shares) for c in cells):
         raise ProtocolError("a plan's cell has impossible shares")
+    if any(len(cell.owners) > MAX_SEATS for cell in cells):
+        raise ProtocolError("a plan's cell has too many owners")
     return cells

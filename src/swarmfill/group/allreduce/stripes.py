@@ -159,6 +159,10 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
     """For one of the plan's receivers or guests. All the offers of a gradient are cut alike."""
     found, length = layout(view, plan), plan.offer_bytes or plan.length
     ways = max(len(found.cells), *(len(cell.seats) for cell in found.cells))
+    if plan.offer_bytes:  # With another cut, every deposit would have to travel again.
+        ways = min(
+            1 << (max(len(c.members) for c in found.cells) - 1).bit_length(), cells.MAX_SEATS
+        )
     size = min(length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, length // 4), 2 * length // MAX_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)

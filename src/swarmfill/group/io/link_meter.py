@@ -6,6 +6,7 @@ It errs on the quick side, unless the link has been full for a while.
 from __future__ import annotations
 
 import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping
@@ -23,6 +24,10 @@ _SUSTAINED_S = 0.45
 """Acknowledgements come in bursts, so one sample of a full link may show thrice its rate."""
 _FALLEN_S = 0.95
 """After so long with a full link, a far higher rate from before no longer counts."""
+_KEPT_SAMPLES, _KEPT_S = int(2 * _FALLEN_S / SAMPLE_S), 3.0
+"""A link that keeps pace is full for less than that at a time, so its spells are put together."""
+_FULL_SHARE = 3 / 4
+"""Of its busiest peers must be waiting. Fewer may themselves be the slow ones."""
 _OVERFLOW_SHARE = 0.03
 """A link that resends this share of what it delivers is overflowing its queue."""
 
@@ -33,14 +38,15 @@ class LinkMeter:
         self._delivered_bytes: dict[bytes, int] | None = None
         self._received_bytes: dict[bytes, int] = {}
         """Both are by the streams' key."""
+        self._is_full = True
+        self._full_spell: deque[tuple[int, float, float]] = deque(maxlen=_KEPT_SAMPLES)
+        """The bytes, the seconds and the end of the last samples throughout which it was full."""
         self.begin()
 
     def begin(self) -> None:
         """A sum has ended, so what was measured before counts no more."""
         self._peak_rate = self._up_rate = self._down_rate = self._sustained_rate = 0.0
         self._down_bytes = self._full_samples = 0
-        self._full_spell: deque[tuple[int, float]] = deque(maxlen=int(2 * _FALLEN_S / SAMPLE_S))
-        """The bytes and seconds of each sample since the link was last not full."""
         self._counts_when_filled: tuple[int, int] | None = None
         """The bytes delivered and resent when the link was first seen to be full."""
         self._is_overflowing = False
@@ -60,7 +66,8 @@ class LinkMeter:
         outbound: Collection[Outbound],
         inbound: Iterable[Inbound],
     ) -> None:
-        """The `busiest` are those that carry its own values, the most first."""
+        """The `busiest` are those that carry its own values, the most first. Totals that wait for
+        the same peers show a full link too."""
         now, earlier = time.monotonic(), self._delivered_bytes
         took_s, self._sampled_at = max(now - self._sampled_at, SAMPLE_S), now
         before = self._received_bytes
@@ -75,17 +82,21 @@ class LinkMeter:
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
         # An owner's many edges to other cells carry little, and are idle even if its link is full.
-        busiest = [*itertools.islice(busiest, MAX_SEATS)]
-        if up_bytes and 2 * sum(each.is_backlogged for each in busiest) > len(busiest):
+        peers = {each.address for each in itertools.islice(busiest, MAX_SEATS)}
+        near = (each for each in outbound if each.address in peers)
+        waiting = len({each.address for each in near if each.is_backlogged})
+        was_full, self._is_full = self._is_full, waiting >= max(_FULL_SHARE * len(peers), 1)
+        if up_bytes and self._is_full:
             resent_bytes = sum(each.resent_bytes for each in outbound)
             self._note_resends(sum(self._delivered_bytes.values()), resent_bytes)
             self._full_samples += 1
-            self._note_full(up_bytes, took_s)
-        else:
-            self._full_spell.clear()
+            if was_full:
+                self._note_full(up_bytes, took_s)
 
     def _note_full(self, size_bytes: int, took_s: float) -> None:
-        self._full_spell.append((size_bytes, took_s))
+        self._full_spell.append((size_bytes, took_s, self._sampled_at))
+        while self._full_spell[0][2] < self._sampled_at - _KEPT_S:
+            self._full_spell.popleft()
         if took_s > _SUSTAINED_S:  # This process was held up.
             self._full_spell.clear()
         self._sustained_rate = max(self._sustained_rate, self._mean_rate(_SUSTAINED_S))
@@ -95,7 +106,7 @@ class LinkMeter:
     def _mean_rate(self, least_s: float) -> float:
         """Of the last samples, or 0 if the link has not been full for so long."""
         total_bytes, total_s = 0, 0.0
-        for size_bytes, took_s in reversed(self._full_spell):
+        for size_bytes, took_s, _ in reversed(self._full_spell):
             total_bytes, total_s = total_bytes + size_bytes, total_s + took_s
             if total_s >= least_s:
                 return total_bytes / total_s
@@ -117,8 +128,8 @@ class LinkMeter:
 
         A low rate upwards is the link's own only if most of its streams were waiting at once.
         """
-        was_full = self._full_samples >= _LEAST_FULL_SAMPLES and self._up_rate
-        up_s = size_bytes / (self._sustained_rate or self._up_rate) if was_full else 0.0
+        was_full = self._full_samples >= _LEAST_FULL_SAMPLES
+        up_s = size_bytes / (self._sustained_rate or was_full * self._up_rate or math.inf)
         down_s = size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0
         least_s = CRAWLING_S * (size_bytes < _LEAST_TIMED_BYTES)
         return up_s * (up_s >= least_s), down_s * (down_s >= least_s)

@@ -80,7 +80,7 @@ class Edge(NamedTuple):
 
 class Outbound:
     def __init__(self, address: str, accepts: bool = True, is_for_sums: bool = True) -> None:
-        self._address, self._accepts = address, False
+        self.address, self._accepts = address, False
         self.key = os.urandom(_native.KEY_BYTES)
         self._outlet = _native.Outlet(self.key)
         self._outlet.hasten()
@@ -159,7 +159,7 @@ class Outbound:
             self._accept()
         elif not (self.is_open or self.is_backlogged):  # Or `look` tries both ways.
             self._dialed_at = self.used_at
-            _dial(self._outlet, self._address, dials)
+            _dial(self._outlet, self.address, dials)
             self._outlet.steer(1 << 62, dials, 0.0)
         self.sink += 1
         return self.sink
@@ -192,7 +192,7 @@ class Outbound:
         if (needed or self._waiting_bytes) and not count and now - self._dialed_at > _UNANSWERED_S:
             self._dialed_at = now
             self._accept()
-            _dial(self._outlet, self._address, _REVERSE_STREAMS)
+            _dial(self._outlet, self.address, _REVERSE_STREAMS)
 
     def recall(self, but: Collection[int] = ()) -> None:
         """Takes back what has yet to be sent, but for that of these sinks."""

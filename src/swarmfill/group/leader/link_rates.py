@@ -16,7 +16,7 @@ _FADING = 0.9
 _STEADY = 1.25
 """A rate that is within this of the one in use changes nothing, since new edges are cold."""
 
-_AMPLE = 2.5
+_AMPLE = 3.5
 """Times the needed rate. An owner with a usual share needs twice that rate."""
 
 _DEAL_EVERY = 32
@@ -56,14 +56,15 @@ class LinkRates:
         A link also fills when its peers are held up. So if trainers do not wait, only a fall counts
         after which it could not keep pace as an owner, and none that most of a large region shares.
         """
-        least = _AMPLE * needed_rate or math.inf
-        fallen = {n for n, rate in rates.items() if rate < min(self.in_use.get(n, 0) / 2, least)}
+        least, factor = (_AMPLE * needed_rate, _STEADY) if needed_rate else (math.inf, 2)
+        before = {name: self.in_use.get(name, math.inf if needed_rate else 0) for name in rates}
+        fallen = {name for name, rate in rates.items() if rate < min(before[name] / factor, least)}
         for names in trees.values() if fallen and needed_rate else ():
             if len(fallen.intersection(names)) > max(len(names) / 2, FEW):
                 rates, fallen = {n: rates[n] for n in rates.keys() - names}, fallen - {*names}
         if fallen:
             for name, rate in rates.items():
-                if _STEADY * rate < self.in_use.get(name, 0):
+                if _STEADY * rate < before[name]:
                     self.in_use[name] = self._seen[name] = rate
 
     def learn(self, rates: Mapping[str, float]) -> None:

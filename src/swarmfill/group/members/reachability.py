@@ -166,11 +166,22 @@ class Knocker:
             door.since += self._spread_s(len(context.view.members))
         if reached is None or (context.peers.returned_at >= door.knocked_at and not undialable):
             return None  # A pause, or a cut that has healed meanwhile.
+        if not undialable and self._is_cut_off(member.region):
+            return None
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
         again, door.failed = door.failed, True
         is_sure = again or undialable or (lasted and context.peers.confirms(member))
         return Knocked(member, False, hops, accuser=context.me.name) if is_sure else None
+
+    def _is_cut_off(self, region: str) -> bool:
+        """This voter hears none of that region's voters and heads, who would dial it from behind
+        NAT. The route has failed, and marks would leave the region with no owners."""
+        context, members = self._context, self._context.view.members
+        if not context.voter or context.undialable or region == context.me.region:
+            return False
+        there = [name for name in context.core if members[name].region == region]
+        return bool(there) and not any(map(context.trusts, there))
 
 
 class Reports:
