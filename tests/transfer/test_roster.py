@@ -13,7 +13,8 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, Shape, whole_root
 from swarmfill.transfer.fetch import check, vote
 from swarmfill.transfer.fetch.cover import Cover
-from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, Calls
+from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, PATIENCE_S, Calls
+from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Roster, Terms
 from swarmfill.transfer.fetch.witness import Witnessing
 
@@ -39,6 +40,13 @@ class Unanswered(Line):
     def __init__(self, address):
         super().__init__(address)
         self.name, self.rtt_s = "", math.inf
+
+
+class Streaming(Line):
+    warm_rate = 0.0
+
+    def widen(self, count):
+        return True
 
 
 def terms(neighbors, **options):
@@ -475,3 +483,26 @@ def test_a_member_that_serves_a_crowd_may_be_late_without_its_joiners_being_refu
     say(roster, "a", wire.Opened, b"run", wire.Credit(True, 1), (), b"layout", 100, 1, 1, joiners)
     poll(roster)
     assert roster.may_yet_be_served(60) == waits
+
+
+@pytest.mark.parametrize("founder_answers", [True, False])
+def test_a_run_that_is_named_as_the_patience_ends_gets_the_whole_of_it(founder_answers):
+    join = Rolling(terms(["founder", "fellow"]), Streaming, None, Calls(), 0)
+    roster = join.roster
+
+    def go_on(now):
+        join.tick(now)
+        next(join.fetch())
+
+    go_on(0)
+    roster.members["founder"].line.error = ConnectionRefusedError("it has yet to listen")
+    say(roster, "fellow", wire.Refused, "it is not a member", ("founder",))
+    go_on(named_at := PATIENCE_S - 0.01)
+    go_on(PATIENCE_S + 0.01)
+    if founder_answers:
+        go_on(PATIENCE_S + 2)
+        answer(roster, "founder")
+        assert [each.name for each in roster.open] == ["founder"]
+    else:
+        with pytest.raises(JoinRefused, match="no member can serve"):
+            go_on(named_at + PATIENCE_S + 0.01)
