@@ -1177,6 +1177,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joiners were refused because others came too](crowd-is-refused.md) | Fixed |
+| 4 | [Joiners were refused just as their founder came up](founder-comes-as-the-patience-ends.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [Members outside the leader's region did not hear of standbys](other-regions-hear-of-no-standby.md) | Fixed |
 | 4 | [One member's slow uplink set the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Fixed |
