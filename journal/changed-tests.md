@@ -262,3 +262,40 @@ Five more changed after that review, and have had no second reader. The first fo
 | `test_carried_runs`, a run that ends under a pull | After `HandedOver` it joins again, as that error says. This is weaker. | If all bytes are already under way, the pull ends and the joiner hears of the handover. `JoinRefused` still fails it. |
 | `test_recipes`, a full note | It finds the exact length at which a recipe fits, and checks both sides. | Notes have become shorter. |
 | `test_deadlines`, a black hole into a region with a short overlap | It is now an expected failure. | [Two fixes failed](bugs/deaf-region-is-found-in-waves.md). |
+
+## The weaker tests are strict again
+
+A model that had written none of those changes put each back, or replaced it. Three of them had hidden a fault.
+
+| test | now | what it showed |
+| --- | --- | --- |
+| `test_swarm`, a near standby | It joins through each of the three members, with both sizes of update, and the bound is 0.1 for all. | The "neighbor that knows" was the leader. [No member of another region knew](bugs/other-regions-hear-of-no-standby.md), at 87b1b0e9 either, which is also why the bound had once been raised to 0.14. It is fixed, and the share is at most 0.017. |
+| `test_deposits`, a step's time | The early sum's bound is back, for the same job. | [It fails](bugs/deposits-slow-short-steps.md): 0.60 s with deposits and 0.46 s without, where the early sum took 0.29 s. |
+| `test_slow_links`, a sum's deadline | The member that is left out must also own no stripe. | It passes, and that member is out after 1.2 s, for 1.6 s at 8a0477d0. But it is tried again in the next step, which takes 7.0 s, for 3.4 s then. Neither test bounded that step. |
+| `test_holder`, a holder that the joiner was not given | It patches no threshold, and has a state of over 4 MiB. | It passes. A smaller state dials no peers by design, which `test_crowded_members` pins. |
+| `test_shipments`, the order of shards | At every look, no byte of the later shard may have come before all of the earlier. | It passed 80 of 80 with delays. A test that gets no turn for a quarter of a second would still see nothing. |
+| `test_failed_routes`, `test_striped_sums` | Each story runs with the deadline on, and then without it for its mutant. | They pass. |
+| `test_credentials`, `test_pools` | Two labs meet with the real code at both ends. A `TlsError` counts as a refusal only if it has a verdict on the certificate. | They pass. |
+| `test_deadlines`, a black hole into a region | The expected failure had dropped the checks of who counts and who is named. They are back, with an overlap of 16. | It passes. The mutant of `Remedies.left_out` survives at that overlap, so no test needs that rule while the short overlap fails. |
+| `test_carried_runs`, a run that ends under a pull | A second case ends the run before any shard is ordered, and accepts no `HandedOver`. | It passed 20 of 20 with delays. |
+| `test_books`, for `test_carrying` | Thirty more stories have the old sizes: up to 400 samples, 3 epochs and 6 workers. | They pass. |
+| `test_stripes`, the witnesses | It is unchanged. | The reason holds. Only a clock can pin how many are asked, and `test_roster` has one. |
+| `test_pull`, the witnesses; `test_shipments`, the window; `test_recipes`, a full note and a slow schedule | They are unchanged. | They hold. Each forces what it had assumed, and asserts the same or more. |
+
+The simulator's judge and operator were not part of this reading.
+
+## From 87b1b0e9 to 8a0477d0, read whole
+
+The same model read every hunk that removes a line from `tests/` or `checks/`, which is 1,270 lines in 109 files, and the changes from 092c5836 to 0d356107. It ran no mutants for this.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ops/test_sequences` | It moved to `start/story.py` and `start/test_sequences.py`, and gained crashes, cuts and open jobs. | It holds. After an undo, the live run must descend from the chosen one, where it had to be that run. A question is newly allowed after a crash. |
+| `data/streams.py`, `test_carrying`, `test_new_settings` | The imitation of a trainer became `outer/lockstep.py`, which plays the real books. | The assertions are the same, and the stories keep the check at each epoch's end. Only the sizes had been lost, and they are back. |
+| `test_backup` | The decisions moved to `keeping/test_rules`. | It holds. A pull that wrote nothing, a second write and a copy that cannot be put back each have a test there. |
+| `known/`, and the expected failures in `test_last_step`, `test_hook_errors` and `test_seeded` | They went with their fixes or their closed entries. | No passing test went with them. `test_known_issues` requires a sentence in the guarantees for each closed entry. |
+| `test_self_check`, `test_one_word`, `test_founders_root`, `test_judge`, `test_sole_proven_member`, `test_patient_joiners`, `roots/` | A changed state stops or is put back, where it used to stand. Stories that needed a wrong state to win now flip inside `apply`. | They follow the new rule, and check the state that is kept. |
+| `checkpoint/test_runs` | The second run is founded from the same dict. | It holds. Another dict is another run now, which the changelog says. |
+| `test_outer`, the padding rows | They moved from 4 bits to 2. | It is stricter, since no level is zero there. |
+| The rest | They follow moved or renamed code. | No limit, seed or workload changed. |
+| `test_mixtures`, `data/labs.py`, after 092c5836 | They gained cases, and do not count samples that a restore has taken out of a batch. | They hold. |
