@@ -299,3 +299,15 @@ The same model read every hunk that removes a line from `tests/` or `checks/`, w
 | `test_outer`, the padding rows | They moved from 4 bits to 2. | It is stricter, since no level is zero there. |
 | The rest | They follow moved or renamed code. | No limit, seed or workload changed. |
 | `test_mixtures`, `data/labs.py`, after 092c5836 | They gained cases, and do not count samples that a restore has taken out of a batch. | They hold. |
+
+## From 0d356107 to 7210d2e7
+
+The same model read the others' changes in this range. Its own, which are the restored tests above and the split of `test_alone`, have had no second reader.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_recover_flip` | The survivor may put the flipped bit back and train on, where it had to stop. | It holds. That line is logged only once the state matches its seal again, and training before it still fails. |
+| `test_mixtures`, a lab's last batch | Its two samples are owed, where they were skipped. | It is stricter. |
+| `ranks/test_changes`, `outer_device` | It is accepted with several ranks again, and only rank 0 takes room. | It is the test of 87b1b0e9 again. |
+| `known/test_sums`, a black hole into a region | The expected failure plays two seeds. | It holds, since it must pass for both before the entry closes. |
+| `test_carried_runs`, fresh instances | The holder is up before the trainers start, and no pull may fail first. | It holds, but this test no longer shows that a waiting holder tells a pull why. The next one's `pull` still does. |
