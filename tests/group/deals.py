@@ -1,5 +1,7 @@
 """Plans of sums in stripes, made without a group."""
 
+import math
+
 from msgspec.structs import replace
 
 from swarmfill.group import bits, events, tree
@@ -16,7 +18,9 @@ def rates_of(size, chance):
     return {f"w{number}": 25 ** chance.random() for number in range(size)}
 
 
-def planned(planner, rates, silent=(), absent=(), guests=(), undialable=(), length=8 << 20):
+def planned(
+    planner, rates, silent=(), absent=(), guests=(), undialable=(), length=8 << 20, now=math.inf
+):
     """The `silent` give no gradient, and the `absent` get no total either. A rate may be None."""
     names = tuple(rates)
     trees = tree.refill({}, {name: region(name) for name in names if name not in undialable})
@@ -25,7 +29,7 @@ def planned(planner, rates, silent=(), absent=(), guests=(), undialable=(), leng
     receivers = [name for name in names if name not in absent]
     givers = [name for name in receivers if name not in silent]
     masks = (bits.pack(sum(1 << names.index(n) for n in each)) for each in (receivers, givers))
-    shares, cells = planner.plan(view, givers, {n: rate for n, rate in rates.items() if rate})
+    shares, cells = planner.plan(view, givers, {n: rate for n, rate in rates.items() if rate}, now)
     invited = {name: region(name) for name in guests}
     plan = StripePlan(0, (0, (0, ""), 0), receivers[0], length, *masks, shares, invited)
     return view, replace(plan, cells=cells)

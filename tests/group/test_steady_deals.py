@@ -95,3 +95,13 @@ def test_every_contributor_is_summed_once_whoever_comes_and_goes(seed):
         rates[guest] = chance.choice((None, 25 ** chance.random()))
         rates[chance.choice([*rates])] = 25 ** chance.random()
         planner.needed_rate = chance.choice((1.0, 1.0, 4.0, 0.0))
+
+
+@pytest.mark.parametrize(("dip_s", "is_relieved"), [(1, False), (6, True)])
+def test_an_owner_is_relieved_only_if_its_link_stays_slow(dip_s, is_relieved):
+    planner, rates = steady(), equal(42)
+    before = planned(planner, rates, now=0.0)
+    planned(planner, rates, now=100.0)
+    for turn in range(1, 2 * dip_s + 1):
+        planned(planner, rates | {"w0": 2.2}, now=100 + turn / 2)
+    assert (planned(planner, rates, now=110.0) != before) == is_relieved

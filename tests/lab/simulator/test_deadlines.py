@@ -15,6 +15,7 @@ from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.leader.remedies import Remedies
+from swarmfill.group.members.reachability import Knocker
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -77,6 +78,27 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
     with streaming(hosts, 2_000_000, 33, 0) as world:
         world.timeline.run(8)
         costs_only_its_own_work(world, fault, 20)
+
+
+def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
+    def story():
+        with run("abcd" * 3, overlap=33) as world:
+            sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
+            assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
+
+    assert_needs_its_rule(story, deadlines, "_FITFUL_S", 99)
+
+
+def test_a_voter_that_is_seated_during_a_cut_does_not_take_a_region_for_undialable():
+    def story():
+        with run("abc" * 5, overlap=33) as world:
+            world.cut(*(regions := fault_table.far_regions(world)))
+            world.timeline.run(3)
+            world.kill(next(name for name in view(world).voters if name in regions[0]))
+            world.timeline.run(12)
+            assert not view(world).undialable
+
+    assert_needs_its_rule(story, Knocker, "_is_cut_off", lambda *_: False)
 
 
 def test_a_black_hole_into_a_region_costs_only_its_own_work():

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import deque
 from collections.abc import Collection, Mapping
 
 from swarmfill.group.allreduce import cells, stripes
@@ -13,9 +14,12 @@ from swarmfill.group.messages import CellPlan
 _MOST_VACANT = 0.25
 """The largest fraction of a cell's shares that may be vacant. The others then do a third more."""
 
-_PRESSED, _OVERLOADED, _REST_S = 0.7, 1.0, 10.0
-"""If trainers do not wait, an owner is relieved once it needs the first share of its link's time.
-For so long after a change of owners it takes the second, since rates wander."""
+_DEAL_S, _RELUCTANCE, _RELUCTANT_S = 0.5, 2.0, 20.0
+"""If trainers do not wait, an owner is relieved once its link has been busy for so much longer than
+it should, since rates wander. Each deal of the last seconds makes that so many times as long."""
+
+_LONGEST_S = 4.0
+"""What one report of a rate can stand for."""
 
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
@@ -34,21 +38,22 @@ class CellPlanner:
         self._rates = dict(rates)
         self.needed_rate = 0.0
         """The bytes a second in which training makes updates, if it does not wait for the sums."""
-        self._changed_at = -math.inf
+        self._strains_s: dict[str, float] = {}
+        self._dealt_at, self._revised_at = deque[float](maxlen=4), -math.inf
         self._last: tuple[object, _Planned] | None = None
         """What the last plan was made from, and that plan."""
 
     def plan(
-        self, view: View, candidates: Collection[str], rates: Mapping[str, float], now: float = 0.0
+        self,
+        view: View,
+        candidates: Collection[str],
+        rates: Mapping[str, float],
+        now: float = math.inf,
     ) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
-        load = _OVERLOADED if now - _REST_S < self._changed_at < now else _PRESSED
-        basis = view.slots, view.trees, {*candidates}, dict(rates), load
-        if not self._last or self._last[0] != basis:
-            seats = [cell.seats for cell in self._cells]
-            self._last = basis, self._plan_anew(view, candidates, rates, load)
-            if seats != [cell.seats for cell in self._cells]:
-                self._changed_at = now
+        basis = view.slots, view.trees, {*candidates}, dict(rates)
+        if not self._last or self._last[0] != basis or self._strains_s:
+            self._last = basis, self._plan_anew(view, candidates, rates, now)
         return self._last[1]
 
     def move_on(self, names: Collection[str], view: View) -> None:
@@ -57,7 +62,7 @@ class CellPlanner:
             self._cells, self._last = cells.move_on(self._cells, name, view.trees), None
 
     def _plan_anew(
-        self, view: View, candidates: Collection[str], rates: Mapping[str, float], load: float
+        self, view: View, candidates: Collection[str], rates: Mapping[str, float], now: float
     ) -> _Planned:
         regions = {name: region for region, names in view.trees.items() for name in names}
         able = regions.keys() & candidates
@@ -65,7 +70,7 @@ class CellPlanner:
             return b"", ()
         if self.needed_rate:
             self._follow_members(view, regions)
-            self._cells = SteadyDeal(view, able, rates, self.needed_rate).revise(self._cells, load)
+            self._revise(SteadyDeal(view, able, rates, self.needed_rate), now)
         elif self._is_outdated(view, able, rates):
             dealt = stripes.shares(view, able, rates)
             shares = {name: share for name, share in zip(view.slots, dealt, strict=True) if share}
@@ -78,6 +83,20 @@ class CellPlanner:
         seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
+
+    def _revise(self, deal: SteadyDeal, now: float) -> None:
+        passed_s, self._revised_at = min(_LONGEST_S, now - self._revised_at), now
+        self._strains_s = {
+            name: strain_s
+            for name, strain in deal.strains(self._cells).items()
+            if (strain_s := self._strains_s.get(name, 0.0) + strain * passed_s) > 0
+        }
+        recent = sum(now - at < _RELUCTANT_S for at in self._dealt_at)
+        is_due = max(self._strains_s.values(), default=0.0) >= _DEAL_S * _RELUCTANCE**recent
+        before, self._cells = self._cells, deal.revise(self._cells, is_due)
+        if [cell.seats for cell in before] != [cell.seats for cell in self._cells]:
+            self._strains_s = {}
+            self._dealt_at.append(now)
 
     def _seated(self) -> dict[str, int]:
         return {name: share for cell in self._cells for name, share in cell.owners.items()}

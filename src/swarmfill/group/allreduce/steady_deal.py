@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import bisect
 import itertools
+import math
 import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
@@ -20,8 +21,11 @@ from swarmfill.group.log.records import View
 _WORTHWHILE, _CLEAR_GAIN = 0.85, 0.25
 """A deal must cut a pressed owner's time to the first share, or any other's to the second."""
 
+_PRESSED = 0.7
+"""Of its link's time. An owner that needs more repays a backlog too slowly."""
+
 _CROWDED = 1.75
-"""An owner that sums so many updates' worth counts as pressed, whatever its link has shown."""
+"""With so many members for each, a cell's owners count as pressed, whatever their links show."""
 
 _MOST_USUAL, _UNTRIED = 1.9, 0.9
 """No link counts as more than so many of its region's usual ones, so a rate that is wrong or out of
@@ -43,17 +47,23 @@ class SteadyDeal:
         for names in view.trees.values():
             usual = statistics.median([rates[name] for name in names if name in rates] or [general])
             # If most links are too slow to own, the few that are faster must do it all.
-            most = _MOST_USUAL * usual if usual > 2 * needed_rate else float("inf")
+            most = _MOST_USUAL * usual if usual > 2 * needed_rate else math.inf
             known = ((name, rates.get(name, _UNTRIED * usual)) for name in names)
             self._costs |= {name: needed_rate / min(rate, most) for name, rate in known}
         self._usual_load = 2 * needed_rate / general
 
-    def revise(self, before: Sequence[Cell], pressed_load: float) -> tuple[Cell, ...]:
-        """An owner is pressed if it needs that share of its link's time.
+    def strains(self, present: Sequence[Cell]) -> dict[str, float]:
+        """By how much of its link's time each owner is pressed, or falls short of that."""
+        summed = ((name, each) for name, each in _summed(present) if name in self._costs)
+        return {name: self._costs[name] * (1 + each) - _PRESSED for name, each in summed}
+
+    def revise(self, before: Sequence[Cell], is_due: bool) -> tuple[Cell, ...]:
+        """The pressed are relieved if that `is_due`, or if some edges will be cold anyway.
 
         Members that are in none of the cells are the caller's to add.
         """
         kept = [self._refilled(cell) for cell in before if self._candidates(cell)]
+        pressed_load = _PRESSED if is_due or kept != [*before] else math.inf
         by_region = {region: [c for c in kept if c.region == region] for region in self._trees}
         wanting = [
             region
@@ -153,7 +163,7 @@ def _summed(own: Sequence[Cell]) -> list[tuple[str, float]]:
 
 
 def _crowded(own: Sequence[Cell]) -> bool:
-    return any(each > _CROWDED for _, each in _summed(own))
+    return any(len(cell.members) > _CROWDED * len(cell.owners) for cell in own)
 
 
 def _table(cell: Cell) -> list[str]:
