@@ -82,21 +82,21 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
 
 def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
     def story():
-        with run("abcd" * 3, overlap=33) as world:
+        with run("abcd" * 3, 36_000_000, overlap=33) as world:
+            world.timeline.run(3)
             sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
             assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
 
     assert_needs_its_rule(story, deadlines, "_FITFUL_S", 99)
 
 
-def test_a_voter_that_is_seated_during_a_cut_does_not_take_a_region_for_undialable():
+def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():
     def story():
-        with run("abc" * 5, overlap=33) as world:
-            world.cut(*(regions := fault_table.far_regions(world)))
-            world.timeline.run(3)
-            world.kill(next(name for name in view(world).voters if name in regions[0]))
-            world.timeline.run(12)
-            assert not view(world).undialable
+        with run("abcd" * 4, overlap=33) as world:
+            world.join(Host("w99", "a", gbps=10))
+            fault_table.cut_at_leader(world)
+            world.timeline.run(10)
+            assert len(view(world).undialable) <= 1  # It was tried before the cut was known.
 
     assert_needs_its_rule(story, Knocker, "_is_cut_off", lambda *_: False)
 

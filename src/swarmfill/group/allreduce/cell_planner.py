@@ -39,7 +39,7 @@ class CellPlanner:
         self.needed_rate = 0.0
         """The bytes a second in which training makes updates, if it does not wait for the sums."""
         self._strains_s: dict[str, float] = {}
-        self._dealt_at, self._revised_at = deque[float](maxlen=4), -math.inf
+        self._dealt_at, self._planned_at = deque[float](maxlen=4), -math.inf
         self._last: tuple[object, _Planned] | None = None
         """What the last plan was made from, and that plan."""
 
@@ -54,6 +54,7 @@ class CellPlanner:
         basis = view.slots, view.trees, {*candidates}, dict(rates)
         if not self._last or self._last[0] != basis or self._strains_s:
             self._last = basis, self._plan_anew(view, candidates, rates, now)
+        self._planned_at = now
         return self._last[1]
 
     def move_on(self, names: Collection[str], view: View) -> None:
@@ -85,7 +86,7 @@ class CellPlanner:
         return by_rank, cells.encode(self._cells, view.slots)
 
     def _revise(self, deal: SteadyDeal, now: float) -> None:
-        passed_s, self._revised_at = min(_LONGEST_S, now - self._revised_at), now
+        passed_s = min(_LONGEST_S, now - self._planned_at)
         self._strains_s = {
             name: strain_s
             for name, strain in deal.strains(self._cells).items()

@@ -166,7 +166,7 @@ class Knocker:
             door.since += self._spread_s(len(context.view.members))
         if reached is None or (context.peers.returned_at >= door.knocked_at and not undialable):
             return None  # A pause, or a cut that has healed meanwhile.
-        if not undialable and self._is_cut_off(member.region):
+        if self._is_cut_off(member):
             return None
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
@@ -174,14 +174,17 @@ class Knocker:
         is_sure = again or undialable or (lasted and context.peers.confirms(member))
         return Knocked(member, False, hops, accuser=context.me.name) if is_sure else None
 
-    def _is_cut_off(self, region: str) -> bool:
-        """This voter hears none of that region's voters and heads, who would dial it from behind
-        NAT. The route has failed, and marks would leave the region with no owners."""
-        context, members = self._context, self._context.view.members
-        if not context.voter or context.undialable or region == context.me.region:
+    def _is_cut_off(self, member: Member) -> bool:
+        """The route to its region has failed, and marks would leave that with no owners. From
+        behind NAT, the region's voters and heads would have dialled this voter."""
+        context, view, region = self._context, self._context.view, member.region
+        if {(context.me.region, region), (region, context.me.region)} <= {*view.apart}:
+            return True
+        is_marked = context.undialable or member.name in view.undialable
+        if is_marked or not context.voter or region == context.me.region:
             return False
-        there = [name for name in context.core if members[name].region == region]
-        return bool(there) and not any(map(context.trusts, there))
+        there = [name for name in context.core if view.members[name].region == region]
+        return bool(there) and not any(map(context.confirms, there))
 
 
 class Reports:
