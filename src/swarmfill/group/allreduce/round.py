@@ -317,7 +317,7 @@ class Round:
         context = self._context
         if self.attempts.leaves_out(child):
             return False
-        if context.resting:
+        if context.resting or self.attempts.leaves_out(context.me.name):
             return False  # Its children send their parts straight to the leader.
         return (
             child not in self._arrived and context.relies_on(child) and not context.lagging(child)
