@@ -37,11 +37,16 @@ class Disputes:
         return result
 
     def _overrule_the_log(self) -> AuditResult | None:
-        """Two holders that agree outvote the one worker whose root was logged."""
+        """Two holders that agree outvote the one worker whose root was logged.
+
+        If they had that root too, they dispute only a witness's word, however many the log names.
+        """
         view = self._context.view
-        if not view.stateless or len(view.roots.by) > 1:
+        if not view.stateless:
             return None
         proven = [each for each in self._hearing.claims() if each.proven]
+        if len(view.roots.by) > 1:
+            proven = [each for each in proven if each.lineage.matched == view.roots.step < view.step]
         return selecting.seconded_result(view.step, proven)
 
     def _outvote(self, disputed: dict[str, RootReport], round: Round) -> AuditResult | None:

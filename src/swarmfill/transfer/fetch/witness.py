@@ -28,6 +28,8 @@ class Witnessing(Join):
         super().__init__(terms, dial, target, calls, now)
         self.roster.wanted_donors = -1
         self._roots: dict[int, dict[str, bytes]] = {}
+        self._changed: set[str] = set()
+        """Those whose states are not what they had sealed, and so say nothing of another's."""
 
     def roots(self, count: int) -> Task[tuple[int, list[bytes]]]:
         """Returns a step from `min_step` on, and its root from up to `count` proven members."""
@@ -35,7 +37,7 @@ class Witnessing(Join):
         while True:
             yield from self._wait()
             # Every witness hashes the whole state, so no more are asked than needed.
-            waited_s, names = self.now - began, roster.proven_members
+            waited_s, names = self.now - began, {*roster.proven_members} - self._changed
             proven_members = [each for each in roster.open if each.whole and each.name in names]
             for member in proven_members[
                 : count + int(waited_s / VOTE_WAIT_S) * (first_at is None)
@@ -66,7 +68,9 @@ class Witnessing(Join):
     def _hear(self, member: Member, answer: wire.Answer, payload: bytes) -> None:
         if not isinstance(answer, wire.Roots) or answer.step < self.roster.terms.min_step:
             return
-        if answer.roots.keys() == {COMMON, WHOLE} and len(self._roots) < _KEPT_STEPS:
+        if answer.changed:
+            self._changed.add(member.name)
+        elif answer.roots.keys() == {COMMON, WHOLE} and len(self._roots) < _KEPT_STEPS:
             self._roots.setdefault(answer.step, {})[member.name] = whole_root(answer.roots)
 
 

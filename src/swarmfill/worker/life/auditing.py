@@ -156,7 +156,7 @@ class Auditing:
         # A joiner has few tries, so misconfigured ones cannot excuse each other for ever.
         if life.is_joining:
             life.verification.heard(audit_result)
-        if not life.is_verified and step == life.step:
+        if step == life.step and not (life.is_verified and life.verification.lineage.compared):
             yield from self._require_sound_donor(audit_result)
         if not life.is_verified or step != life.step:
             return
@@ -198,12 +198,12 @@ class Auditing:
             yield from self.report_root()
 
     def _require_sound_donor(self, audit_result: events.AuditResult) -> Flow[None]:
-        """Gives up a copy that is being replayed, if it was outvoted along with its only witness.
+        """Gives up a copy that only repeats its one witness, if that has been outvoted.
 
         Once that donor is repaired, two such copies would pass for another program's work.
         """
         life = self._life
-        is_whole = life.is_cleared or (life.loaded and life.loaded.root)
+        is_whole = life.is_verified or life.is_cleared or (life.loaded and life.loaded.root)
         if not (is_whole and life.verification.lineage.donor in audit_result.outvoted):
             return
         yield from life.check.seal(parts_only=True)
@@ -352,12 +352,14 @@ class Auditing:
         yield effects.Tell(events.Dissent(life.name, life.step, root, named, is_senior))
 
     def limit_dispute(self, stepped: events.Stepped) -> Flow[None]:
-        """A standby that no audit hears must not keep a state that differs while steps go on.
+        """A standby or a dropped worker that no audit hears must not keep a state that differs
+        while steps go on.
 
         It gives way sooner to a root that two have computed than to one worker's.
         """
         life = self._life
-        if not (life.standing_by and life.is_verified and life.verification.disputes):
+        is_outside = life.standing_by or not (life.member or life.is_joining)
+        if not (is_outside and life.is_verified and life.verification.disputes):
             life.dispute = None
             return
         now = yield effects.Clock()
