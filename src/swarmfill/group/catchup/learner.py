@@ -204,8 +204,11 @@ class Follower:
             self.failure, self.sources = Failure("no member of the run answers"), []
 
     def _is_deserted(self) -> bool:
-        found = [self._context.peers.table.get(each) for each in self.sources]
-        return bool(found) and all(peer and peer.refused for peer in found)
+        return bool(self.sources) and self._are_gone(self.sources)
+
+    def _are_gone(self, addresses: list[str]) -> bool:
+        """Their hosts say that nobody is there."""
+        return all(peer and peer.refused for peer in map(self._context.peers.table.get, addresses))
 
     def ahead_of(self, index: int) -> list[Peer]:
         peers = self._context.peers
@@ -266,7 +269,7 @@ class Follower:
             level = ahead or filter(context.is_member, self.ahead_of(view.index - 1))
             sure = [peer.address for peer in sorted(level, key=lambda peer: peer.rtt_s)]
         usable = [each for each in (*sure, *self.sources, *options) if each not in self._refusals]
-        if self._refusals and (not usable or len(self._refusals) >= _MAX_REFUSALS):
+        if self._refusals and (self._are_gone(usable) or len(self._refusals) >= _MAX_REFUSALS):
             self._too_old(view.step if view else step)
             return
         # A peer that is ahead has records to give even if it has stalled. It may be waiting for
