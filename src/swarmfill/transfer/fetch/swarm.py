@@ -296,9 +296,9 @@ class SwarmPlanner(Planner):
     def _importable(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> list[int]:
         """The part groups that no near peer covers, or else those that peers are slow to give."""
         free = sorted((each for _, each in self._free), key=self._ranks.__getitem__)
-        covered = set[int]().union(
-            *(each.held for each in near), *(each.claims - self._large for each in near)
-        )
+        given_up = [key for key, count in self._failures.items() if count >= _TRIES]
+        held = (each.held - {n for name, n in given_up if name == each.name} for each in near)
+        covered = set[int]().union(*held, *(each.claims - self._large for each in near))
         if uncovered := [n for n in free if not (n in covered or self._is_presumed_claimed(n))]:
             far = set[int]().union(*(d.held | d.claims for d in peers if not d.offer.near_peer))
             return sorted(uncovered, key=far.__contains__)
