@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import itertools
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -33,6 +34,7 @@ class World:
     def __init__(self, seed: int, job: Job, tracer: Callable[[str], None] | None = None) -> None:
         self.job, self._tracer = job, tracer
         self.chance = random.Random(seed)
+        self._heeds_marks = random.Random(f"operator {seed}").random() < 0.5
         self.serials: Iterator[int] = itertools.count(1)
         self.timeline = Timeline()
         self.network = Network(self.timeline, self.chance, job)
@@ -202,8 +204,7 @@ class World:
                         self.trace(worker.name, "knows no live member, and is restarted")
                         self._restart(worker)
                 if self._waits_for_the_dead(worker):
-                    self.trace(worker.name, "waits for members that are dead, and is restarted")
-                    self._restart(worker)
+                    self._outwait(worker)
                 if self._walled_out(worker):
                     self.trace(worker.name, "can dial no member that it knows, and is restarted")
                     self._restart(worker)
@@ -244,16 +245,23 @@ class World:
     def _salvage(self) -> bool:
         """No member holds the state. True if nobody does, so that only a checkpoint can help."""
         owed = [each for each in self.live() if each.owed and not each.damaged]
-        # A joiner keeps nothing of a copy that it has begun to overwrite, so nobody waits for it.
-        awaited = [each for each in owed if each.sidecar.donor.held or not each.life.is_joining]
-        causes = (each.sidecar.status.stall_cause for each in awaited)
+        for worker in owed:
+            if not worker.sidecar.donor.held:
+                self._outwait(worker)
+        causes = (each.sidecar.status.stall_cause for each in owed)
         stopped = all(cause in recovery.STOPPED_FOR_GOOD for cause in causes)
-        if awaited and stopped and all(each.sidecar.donor.held for each in awaited):
+        if owed and stopped and all(each.sidecar.donor.held for each in owed):
             for worker in self.live():
                 if worker.sidecar.node.member and worker not in owed:
                     self.kill(worker.name)
             self._recover([])
         return not owed
+
+    def _outwait(self, joiner: Worker) -> None:
+        """Its ten minutes of patience pass at once. It must then give up by itself."""
+        if joiner.life.awaits_members and joiner.life.waiting_since != -math.inf:
+            self.trace(joiner.name, "has waited for ten minutes")
+            joiner.life.waiting_since = -math.inf
 
     def _stranded(self, standby: Worker) -> bool:
         """The group trains on without knowing of it, and it knows only members that have gone."""
@@ -274,7 +282,7 @@ class World:
     def _waits_for_the_dead(self, joiner: Worker) -> bool:
         """It says that it waits, and no worker that it knows of has a state to give.
 
-        It cannot tell a silent death from a cut. It would give up after ten minutes.
+        It cannot tell a silent death from a cut.
         """
         if not joiner.life.awaits_members:
             return False
@@ -348,10 +356,9 @@ class World:
             advised = refusal.advised if isinstance(refusal, recovery.ChoiceNeeded) else None
             self.recover(live, advised or self._choose_unadvised(live))
 
-    @staticmethod
-    def _choose_unadvised(live: list[Worker]) -> str | None:
+    def _choose_unadvised(self, live: list[Worker]) -> str | None:
         """The operator takes a state that two have trained to, of several such the longest-serving
-        proven member's, or else the one that most hold and that nobody suspects."""
+        proven member's, or else the one that most hold. Half of them avoid a suspect one."""
         holders = [each for each in live if each.sidecar.donor.examine()]
         sound = [each for each in holders if each.defect != "apply"]
         trained = Counter(each.sidecar.donor.held for each in sound if each.proven)
@@ -363,6 +370,7 @@ class World:
             places = (each.seniority for each in found if each.held == held)
             seniority = min(places) if trained[held] > 1 else 0
             is_suspect = any(each.is_suspect for each in found if each.held == held)
+            is_suspect &= self._heeds_marks
             return trained[held] > 1, -seniority, not is_suspect, copies[held], worker.step
 
         best = max(sorted(holders, key=lambda each: each.misbuilt), key=appeal, default=None)
