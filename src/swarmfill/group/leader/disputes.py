@@ -46,7 +46,9 @@ class Disputes:
             return None
         proven = [each for each in self._hearing.claims() if each.proven]
         if len(view.roots.by) > 1:
-            proven = [each for each in proven if each.lineage.matched == view.roots.step < view.step]
+            proven = [
+                each for each in proven if each.lineage.matched == view.roots.step < view.step
+            ]
         return selecting.seconded_result(view.step, proven)
 
     def _outvote(self, disputed: dict[str, RootReport], round: Round) -> AuditResult | None:
