@@ -304,7 +304,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An outvoted worker that had also fallen behind waited for ever](wait-for-a-donor-outlives-the-news.md) | Fixed |
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
 | 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
-| 3 | [In a few simulated runs, a worker stops or waits where it need not](seeds-stop-or-wait.md) | Open |
+| 3 | [In a few simulated runs, a worker stopped or waited where it need not](seeds-stop-or-wait.md) | Fixed |
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
 | 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
