@@ -1,7 +1,9 @@
 """Deposits: where they go, what an owner keeps of them, and their sums on real streams."""
 
 import asyncio
+import contextlib
 import random
+import socket
 import time
 
 import numpy as np
@@ -166,21 +168,24 @@ def test_sums_of_deposits_are_exact_though_members_revise_abstain_and_die(
 
 
 def test_a_member_takes_its_stripes_after_their_step_was_decided(tmp_path, monkeypatch):
-    connect, append = exchanger.Exchanger._connect, LogReplica._append
-    shares, late, copied = stripes.shares, set(), []
+    collect, append = SumJob.collect, LogReplica._append
+    shares, late, copied, until = stripes.shares, set(), [], {}
 
     async def story(group, workers):
-        def once_decided(self, job, sender, until):
-            is_decided = max(each.step for each in workers) > job.exchange.step
-            if not is_decided and time.monotonic() < until:
-                asyncio.get_running_loop().call_later(0.01, once_decided, self, job, sender, until)
-            elif job is self._total:
-                late.update([job.exchange.step] * is_decided)
-                connect(self, job, sender)
+        def held(job):
+            own, now, step = workers[4], time.monotonic(), job.slot // 13
+            if job.exchange.me.name == "w5" and "w5" not in job.exchange.owners:
+                is_decided = max(each.step for each in workers) > step
+                is_due = step <= own.step
+                if not (is_decided or (is_due and now > until.setdefault(job, now + 0.5))):
+                    asyncio.get_running_loop().call_later(0.01, ring, own)
+                    return 0
+                late.update([step] * is_decided)
+            return collect(job)
 
-        def held(self, job, sender):
-            is_held = job.exchange.me.name == "w5" and "w5" not in job.exchange.owners
-            once_decided(self, job, sender, time.monotonic() + 0.5 * is_held)
+        def ring(worker):
+            with contextlib.suppress(OSError):
+                worker.service._bell[0].send(b".", socket.MSG_DONTWAIT)
 
         def noted(replica, record, payload, view):
             summed = replica._context.summed
@@ -190,7 +195,7 @@ def test_a_member_takes_its_stripes_after_their_step_was_decided(tmp_path, monke
 
         for worker in workers:
             deposit_ahead(worker, lambda _, number=worker.number: number)
-        monkeypatch.setattr(exchanger.Exchanger, "_connect", held)
+        monkeypatch.setattr(SumJob, "collect", held)
         monkeypatch.setattr(LogReplica, "_append", noted)
         await group.until(lambda: copied.count(False) > 4)
 
