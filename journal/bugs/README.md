@@ -155,7 +155,6 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
-| 4 | [Deposits make back-to-back steps slower in the simulator](deposits-slow-short-steps.md) | Open |
 | 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |
 | 4 | [In a region of several NATs, a hidden member could pass for open again](hidden-mark-lapses-among-several-nats.md) | Fixed |
 | 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
