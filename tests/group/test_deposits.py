@@ -5,6 +5,7 @@ import contextlib
 import random
 import socket
 import time
+import types
 
 import numpy as np
 import pytest
@@ -25,8 +26,10 @@ from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Crate, Manifest, StripePlan
+from swarmfill.group.node.status import Traffic
 from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.slots import Deposits
+from swarmfill.net.frames import allocate
 from tests.group.striped import VALUES, play
 
 
@@ -276,5 +279,32 @@ def test_new_streams_carry_what_the_last_had_lost_of_the_sums_ahead(tmp_path, mo
             if len(series) == 1:
                 return
         pytest.fail("the loss has ended the series each time")
+
+    play(tmp_path, story)
+
+
+@pytest.mark.parametrize("is_same_plan", [True, False])
+def test_a_series_outlives_a_member_that_has_gone_from_the_view(
+    tmp_path, monkeypatch, is_same_plan
+):
+    async def story(group, workers):
+        await await_sums_ahead(group, workers, monkeypatch)
+        own = workers[1].service._exchanger
+        await group.until(lambda: own._exchange and own._exchange.plan.ahead)
+        exchange, bell = own._exchange, socket.socketpair()
+        host = types.SimpleNamespace(announce=lambda *_: None, on_headway=lambda *_: None)
+        streams = exchanger.Exchanger(host, allocate, allocate, Traffic(), bell)
+        streams.pursue(exchange)
+        later = replace(exchange.plan, round=exchange.plan.round + 1)
+        plan, alone = exchange.plan if is_same_plan else later, {exchange.me.name: exchange.me}
+        monkeypatch.setattr(exchanger, "TELL_S", 0.0)
+        try:
+            streams.pursue(exchange._replace(plan=plan, members=alone, peers={}))
+            streams.tick()
+            assert streams._total.exchange.plan is plan
+        finally:
+            streams.close()
+            for end in bell:
+                end.close()
 
     play(tmp_path, story)

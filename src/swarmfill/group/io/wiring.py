@@ -20,6 +20,8 @@ class Wire(NamedTuple, Generic[T]):
 class Wiring:
     def __init__(self, exchange: Exchange) -> None:
         self._exchange, draws = exchange, bool(exchange.plan.offer_bytes)
+        self.peers = exchange.peers
+        """A later exchange lacks those that have gone meanwhile."""
         self.in_place = exchange.reduction == "mean" and not draws
         self.ships_own = exchange.contribution is not None and not draws
         self.outbound: dict[str, Wire[Outbound]] = {}
@@ -50,12 +52,12 @@ class Wiring:
     def receivers(self) -> list[str]:
         """Those that get the most stripes come first."""
         counts = self._stripes_to.most_common()
-        return [name for name, count in counts if count and name in self._exchange.peers]
+        return [name for name, count in counts if count and name in self.peers]
 
     def edge(self, receiver: str, update_bytes: int) -> Edge:
         exchange = self._exchange
         share = self._stripes_to[receiver] / len(exchange.duties)
-        is_far = exchange.peers[receiver].region != exchange.me.region
+        is_far = self.peers[receiver].region != exchange.me.region
         return Edge(share, update_bytes, exchange.duties[0].stop, is_far)
 
     def share_from(self, sender: str) -> float:
