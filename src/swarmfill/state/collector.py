@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterator
 
 _MANY_OBJECTS = 100_000
+_NEVER = (1 << 31) - 1
 _pauses: set[object] = set()
 _has_promoted = False
 
@@ -26,6 +27,19 @@ def paused() -> Iterator[None]:
         _promote_survivors()
         gc.enable()
         _pauses.discard(pause)
+
+
+@contextlib.contextmanager
+def young_only() -> Iterator[None]:
+    """Suspends full collections. With PyTorch loaded, one takes longer than a join, and a worker's
+    ranks all wait for whichever has one."""
+    young, middle, old = gc.get_threshold()
+    gc.set_threshold(young, middle, _NEVER)
+    try:
+        yield
+    finally:
+        if old != _NEVER:  # Otherwise another thread's join puts it back.
+            gc.set_threshold(young, middle, old)
 
 
 def _promote_survivors() -> None:

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import contextlib
-import gc
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,6 +15,7 @@ from swarmfill.start import calls
 from swarmfill.start.actions import Start
 from swarmfill.start.notes import Note
 from swarmfill.start.runner import Means
+from swarmfill.state import collector
 from swarmfill.torch.member import Standby, Training, Worker
 from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
@@ -27,8 +26,6 @@ from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.preparation import own_port
 
 T = TypeVar("T")
-
-_NEVER = (1 << 31) - 1
 
 
 class Scheme(Training):
@@ -51,6 +48,7 @@ class Scheme(Training):
         enter: Callable[[], Worker] = self._starting(config, size=size, step=step)
         return ranks.found(self.team, enter) if self.team else enter()
 
+    @collector.young_only()
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
         """Overwrites this model with the group's, and returns once this worker is a member."""
         self._before_entering()
@@ -126,8 +124,7 @@ class Scheme(Training):
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._review()
-        with _no_full_collection():
-            return self.worker(self._enter(api.join_now, config, on_progress=on_progress))
+        return self.worker(self._enter(api.join_now, config, on_progress=on_progress))
 
     def _standby(self, config: Config, on_progress: api.OnProgress | None) -> Standby:
         self._review()
@@ -142,15 +139,3 @@ class Scheme(Training):
     def _review(self) -> None:
         require_room(self.update_bytes())
         self.division.review()
-
-
-@contextlib.contextmanager
-def _no_full_collection() -> Iterator[None]:
-    """Suspends full garbage collections. With PyTorch loaded, one takes longer than a join."""
-    young, middle, old = gc.get_threshold()
-    gc.set_threshold(young, middle, _NEVER)
-    try:
-        yield
-    finally:
-        if old != _NEVER:  # Otherwise another thread's join puts it back.
-            gc.set_threshold(young, middle, old)

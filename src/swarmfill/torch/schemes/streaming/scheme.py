@@ -42,7 +42,7 @@ from swarmfill.outer.outbox import News
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Memory
-from swarmfill.state import restoring
+from swarmfill.state import collector, restoring
 from swarmfill.torch.member import GaveUp, Used, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
@@ -94,6 +94,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     With several ranks it saves only host memory, since each part still passes through the host.
     """
 
+    @collector.young_only()
     def __init__(
         self,
         model: torch.nn.Module,
