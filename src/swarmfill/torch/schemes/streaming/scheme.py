@@ -634,12 +634,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         with synced.lock:
             for part in parts:
                 synced.missed.pop(part, None)
-        is_plain = not (self.team or any(map(self._inner.copies, self._inner.params.values())))
+        is_plain = not any(map(self._inner.copies, self._inner.params.values()))
         written = self._landing.write_together(parts) if is_plain else ()
         for part in parts:
-            if part not in written:
+            if self.team or part not in written:
                 with synced.lock:  # An optimizer's own copy must get the same values.
-                    self._live.write_landed(part, synced.weights(part), mirrored=False)
+                    self._live.write_landed(part, synced.weights(part), part in written)
                 time.sleep(_LOCK_PAUSE_S)
         self._copied.update(parts)
 
