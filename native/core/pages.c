@@ -129,9 +129,10 @@ PyObject *advise(PyObject *module, PyObject *args) {
     Py_buffer pages;
     int advice;
     if (!PyArg_ParseTuple(args, "w*i", &pages, &advice)) return NULL;
-    Py_BEGIN_ALLOW_THREADS
+    /* Only freeing takes long. Beside a program's imports, the lock takes 5 ms to get back. */
+    PyThreadState *thread = advice == MADV_DONTNEED || advice == MADV_FREE ? PyEval_SaveThread() : NULL;
     if (pages.len) madvise(pages.buf, pages.len, advice);
-    Py_END_ALLOW_THREADS
+    if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&pages);
     Py_RETURN_NONE;
 }

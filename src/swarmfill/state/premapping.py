@@ -53,6 +53,8 @@ class Reserve:
         self._regions: dict[Use, _Region] = {}
         self._missed: set[Use] = set()
         self._thread: threading.Thread | None = None
+        self.stand_ins_thread: threading.Thread | None = None
+        """What this one takes stays hidden from forks. A change waits for the mapping's faults."""
         _reserves.append(self)
 
     def fill(self, size_bytes: int, use: Use = Use.STATE) -> None:
@@ -78,7 +80,9 @@ class Reserve:
             if not 0 < size_bytes <= len(region.memory) - start:
                 return None
             region.taken_bytes += size_bytes + -size_bytes % mmap.PAGESIZE
-            pages.hide_from_forks(memory := region.memory[start : start + size_bytes], False)
+            memory = region.memory[start : start + size_bytes]
+            if threading.current_thread() is not self.stand_ins_thread:
+                pages.hide_from_forks(memory, False)
             return memory
 
     def close(self) -> None:

@@ -133,6 +133,7 @@ class EarlyPull:
             raise JoinRefused("the state would take half of the free memory")
         with self._lock:
             self._require_wanted()
+            self._prepared.reserve.stand_ins_thread = threading.current_thread()
             self._stand_in = stand_in = self._make_stand_in(description)
             self._prepared.reserve.fill(stand_in.model_bytes, premapping.Use.MODEL)
             self.has_begun = True
