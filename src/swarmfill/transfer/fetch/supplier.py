@@ -17,9 +17,6 @@ from swarmfill.transfer.fetch.steps import Position
 COVER_S = 0.7
 """Orders run up to so far ahead of the link. A donor copies nothing during `apply`, and the joiner
 orders nothing while its program holds the interpreter's lock, as it does to load a library."""
-_LONG_S = 4 * COVER_S
-"""A lone pull that is to take longer orders that far from its start, when its program's libraries
-load. What a slow donor turns out not to send is recalled."""
 _SLOW_RATE = 20e6
 _SITE_S = 0.0015
 _STUCK_S = 0.03
@@ -238,9 +235,7 @@ class Supplier:
         cover_s = min(flow.meter.busy_s / 2, max(finish_s / 4, gap_s))
         cover_s = min(cover_s + self._intake.late_s, COVER_S)
         self.ahead_bytes = flow.window_bytes
-        if offer.joiners == 1 and not offer.peer and _LONG_S < finish_s < math.inf:
-            self.ahead_bytes += flow.rate * COVER_S
-        elif not flow.young:
+        if not flow.young:
             self.ahead_bytes += flow.rate * cover_s
         if flow.mute and self.rests_until <= now:
             # A congested one recovers. If it is still mute, a stream may have swallowed blocks.
