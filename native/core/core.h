@@ -111,8 +111,9 @@ bool watch_forks(void);
 void gate_enter(void);
 void gate_leave(void);
 #define GATED(call) ({ gate_enter(); bool succeeded = (call); gate_leave(); succeeded; })
-/* These two need the gate. A forked child closes its copy of every adopted socket. */
+/* These three need the gate. A forked child closes its copy of every adopted socket. */
 void socket_adopt(Socket *sock);
+void socket_disown(Socket *sock);
 void socket_close(Socket *sock);
 
 /* threads.c: threads that each own a socket, and are stopped together. */
@@ -229,7 +230,10 @@ typedef struct End {
     void (*serve)(struct End *end, Stream *stream); /* On the stream's thread, until it ends. */
     _Atomic uint64_t read_bytes;
     struct sockaddr_storage address;
-    int undialed;     /* Under the threads' lock, as is the address. */
+    atomic_int undialed; /* Changed under the threads' lock, as are the address and the next three. */
+    Socket *ahead;       /* Connections that have no thread yet, and have sent nothing. */
+    int unconnected;     /* How many more of those are wanted. */
+    bool is_tentative;   /* The last `dial` asked for some, so they wait for the next. */
     int seats;        /* The most streams that it accepts. */
     struct End *next; /* In the lobby's list. */
 } End;

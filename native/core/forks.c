@@ -29,13 +29,17 @@ void socket_adopt(Socket *sock) {
     pthread_mutex_unlock(&adopted_lock);
 }
 
+void socket_disown(Socket *sock) {
+    pthread_mutex_lock(&adopted_lock);
+    sock->older->newer = sock->newer, sock->newer->older = sock->older;
+    pthread_mutex_unlock(&adopted_lock);
+}
+
 void socket_close(Socket *sock) {
     /* A reset drops what is still queued, which nobody wants any more. */
     setsockopt(sock->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
     close(sock->fd);
-    pthread_mutex_lock(&adopted_lock);
-    sock->older->newer = sock->newer, sock->newer->older = sock->older;
-    pthread_mutex_unlock(&adopted_lock);
+    socket_disown(sock);
 }
 
 static void before_fork(void) { pthread_rwlock_wrlock(&gate); }

@@ -155,7 +155,8 @@ static double unread_s(ThreadSet *threads) {
 
 static PyObject *inlet_counters(Inlet *self, PyObject *unused) {
     double began_at = self->began_at, ended_at = self->ended_at, now = now_s();
-    return Py_BuildValue("iiiiKKKKKddd", (int)self->end.threads.count, (int)self->streams, (int)self->breaks,
+    int undialed = self->end.threads.stopping ? 0 : self->end.undialed;
+    return Py_BuildValue("iiiiKKKKKddd", self->end.threads.count + undialed, (int)self->streams, (int)self->breaks,
                          (int)self->bad_blocks, (uint64_t)self->end.read_bytes, (uint64_t)self->wire_bytes,
                          (uint64_t)self->stored_bytes, (uint64_t)self->kept_bytes, (uint64_t)self->wasted_bytes,
                          unread_s(&self->end.threads), began_at ? now - began_at : INFINITY,

@@ -5,6 +5,7 @@
 #include <openssl/err.h>
 
 enum { SHORT_BYTES = 64 << 10 };
+enum { GRANT_EXTENSION = 0xff53 }; /* Of the range for private use. */
 
 PyObject *TlsError;
 
@@ -20,6 +21,7 @@ typedef struct {
     char *output;
     size_t input_bytes, output_bytes, output_room;
     bool busy, ended, failed;
+    uint8_t grant; /* 0 for none. */
 } Session;
 
 static BIO_METHOD *method;
@@ -71,6 +73,20 @@ static PyObject *fail(const char *reason, long verdict) {
     return NULL;
 }
 
+/* The dialling end asks with an empty extension, and the answer is encrypted, in the first flight back. */
+static int add_grant(SSL *ssl, unsigned type, unsigned where, const unsigned char **data, size_t *size, X509 *certificate,
+                     size_t place, int *alert, void *unused) {
+    Session *self = SSL_get_app_data(ssl);
+    *data = &self->grant, *size = SSL_is_server(ssl);
+    return !*size || self->grant;
+}
+
+static int read_grant(SSL *ssl, unsigned type, unsigned where, const unsigned char *data, size_t size, X509 *certificate,
+                      size_t place, int *alert, void *unused) {
+    if (size == 1 && !SSL_is_server(ssl)) ((Session *)SSL_get_app_data(ssl))->grant = *data;
+    return 1;
+}
+
 static int no_password(char *to, int most, int writing, void *unused) { return -1; }
 
 static int add_authority(SSL_CTX *context, X509 *certificate, int place) {
@@ -108,6 +124,8 @@ static const char *configure(SSL_CTX *context, PyObject *authorities, PyObject *
     if (!context || !make_method() || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) ||
         !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") || !SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384"))
         return "failed";
+    unsigned flights = SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS;
+    if (!SSL_CTX_add_custom_ext(context, GRANT_EXTENSION, flights, add_grant, NULL, NULL, read_grant, NULL)) return "failed";
     SSL_CTX_set_security_level(context, 2);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, NULL);
     /* An instance of a pool has a proxy certificate. Python refuses any other proxy by its subject. */
@@ -148,13 +166,16 @@ TYPE(Trust, trust);
 static PyObject *session_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Trust *trust;
     int accepts;
-    if (!PyArg_ParseTuple(args, "O!p", &TrustType, &trust, &accepts)) return NULL;
+    unsigned char grant = 0;
+    if (!PyArg_ParseTuple(args, "O!p|b", &TrustType, &trust, &accepts, &grant)) return NULL;
     Session *self = (Session *)type->tp_alloc(type, 0);
     if (!self) return NULL;
+    self->grant = grant;
     gate_enter();
     BIO *bio = (self->ssl = SSL_new(trust->context)) ? BIO_new(method) : NULL;
     if (bio) {
         BIO_set_data(bio, self);
+        SSL_set_app_data(self->ssl, self);
         SSL_set_bio(self->ssl, bio, bio);
         (accepts ? SSL_set_accept_state : SSL_set_connect_state)(self->ssl);
     }
@@ -278,12 +299,15 @@ static PyObject *session_is_established(Session *self, void *unused) {
 
 static PyObject *session_has_ended(Session *self, void *unused) { return PyBool_FromLong(self->ended); }
 
+static PyObject *session_grant(Session *self, void *unused) { return PyLong_FromLong(self->grant); }
+
 static PyMethodDef session_methods[] = {METHOD(session, open, METH_O),
                                         METHOD(session, seal, METH_O),
                                         METHOD(session, output, METH_NOARGS),
                                         METHOD(session, goodbye, METH_NOARGS),
                                         METHOD(session, peer, METH_NOARGS),
                                         {NULL}};
-static PyGetSetDef session_fields[] = {{"is_established", (getter)session_is_established}, {"has_ended", (getter)session_has_ended}, {NULL}};
+static PyGetSetDef session_fields[] = {{"is_established", (getter)session_is_established}, {"has_ended", (getter)session_has_ended},
+                                       {"grant", (getter)session_grant}, {NULL}};
 
 TYPE(Session, session, .tp_methods = session_methods, .tp_getset = session_fields);

@@ -247,7 +247,9 @@ class _End:
     """The streams between two workers that share a key. Dropping it waits for their threads."""
 
     def __init__(self, key: bytes, /) -> None: ...
-    def dial(self, ip: str, port: str, more_streams: int, /) -> None: ...
+    def dial(self, ip: str, port: str, more_streams: int, ahead: int = 0, /) -> None:
+        """It only connects `ahead` more. The next call uses as many as it wants, and ends the rest."""
+
     def accept(self, most_streams: int, /) -> None: ...
     def hasten(self) -> None:
         """For steps, at both ends. Blocks then have no hashes, and ignore `set_pace`."""
@@ -332,7 +334,11 @@ class Trust:
 class Session:
     """One end of a TLS connection, for one thread at a time. Once it has failed it stays failed."""
 
-    def __new__(cls, trust: Trust, accepts: bool, /) -> Session: ...
+    def __new__(cls, trust: Trust, accepts: bool, grant: int = 0, /) -> Session: ...
+    @property
+    def grant(self) -> int:
+        """A number up to 255 that the accepting end tells in its first flight. 0 is none."""
+
     @property
     def is_established(self) -> bool: ...
     @property

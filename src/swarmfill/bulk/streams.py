@@ -111,8 +111,7 @@ def stream_share(senders: int, tuned: bool = False) -> int:
 def granted_streams(others: Sequence[int], arriving: int, size_bytes: int) -> int:
     """How many a sender accepts from a receiver, beside `others` that have so many each.
 
-    A far receiver dials dozens before it can hear of a crowd, and the rest of those end before
-    their key exchange. A crowd shares only as many as its load pays for.
+    A crowd shares only as many as its load pays for.
     """
     receivers, shared = len(others) + arriving + 1, SENDERS_STREAMS
     if receivers > FEW_RECEIVERS:
@@ -132,6 +131,7 @@ class Inflow:
         self.key = secrets.token_bytes(_native.KEY_BYTES)
         self.inlet = _native.Inlet(self.key)
         self._dialed = self._redials = self._received_bytes = 0
+        self._is_tentative = False
 
     @property
     def counters(self) -> Counters:
@@ -141,17 +141,20 @@ class Inflow:
     def is_intact(self) -> bool:
         return self.counters.threads >= self._dialed
 
-    def widen(self, endpoint: tuple[str, int], count: int) -> bool:
-        """Opens streams until so many were dialed. False once they all fail, again and again."""
+    def widen(self, endpoint: tuple[str, int], count: int, ahead: int = 0) -> bool:
+        """Opens streams until so many were dialed. False once they all fail, again and again.
+
+        So many more are only connected `ahead`, until a call without any says how many are wanted.
+        """
         if self._dialed and not self.inlet.counters()[0]:
             counters = self.counters
             self._redials = 1 + self._redials * (counters.wire_bytes == self._received_bytes)
             self._dialed, self._received_bytes = 0, counters.wire_bytes
         if self._redials > _REDIALS:
             return False
-        if count > self._dialed:
-            self.inlet.dial(endpoint[0], str(endpoint[1]), count - self._dialed)
-            self._dialed = count
+        if (more := max(count - self._dialed, 0)) or (self._is_tentative and not ahead):
+            self.inlet.dial(endpoint[0], str(endpoint[1]), more, ahead)
+            self._dialed, self._is_tentative = self._dialed + more, ahead > 0
         return True
 
     def trim(self) -> None:

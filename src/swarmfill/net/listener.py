@@ -119,6 +119,7 @@ class Listener:
         self.port: int = self._socket.getsockname()[1]
         self._credentials = credentials
         self._handlers: dict[bytes, Callable[[Link], Awaitable[None]]] = {}
+        self._grants: dict[bytes, Callable[[], int]] = {}
         self._raw_handlers: dict[bytes, Callable[[socket.socket], None]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
@@ -128,9 +129,17 @@ class Listener:
         self._max_strangers = min(MAX_STRANGERS, descriptors // _STRANGERS_SHARE)
         self._loop: asyncio.AbstractEventLoop | None = None
 
-    def handle(self, service: Service, handler: Callable[[Link], Awaitable[None]]) -> None:
-        """`handler` gets an authenticated link, which is closed when it returns."""
-        self._handlers[service.value] = handler
+    def handle(
+        self,
+        service: Service,
+        handler: Callable[[Link], Awaitable[None]],
+        grant: Callable[[], int] = int,
+    ) -> None:
+        """`handler` gets an authenticated link, which is closed when it returns.
+
+        The caller is told the `grant` in the handshake, a round trip before any answer.
+        """
+        self._handlers[service.value], self._grants[service.value] = handler, grant
 
     def handle_raw(self, service: Service, handler: Callable[[socket.socket], None]) -> None:
         """`handler` owns the non-blocking socket, and must authenticate the peer itself."""
@@ -236,9 +245,9 @@ class Listener:
                 if raw_handler := self._raw_handlers.get(service):
                     raw_handler(sock)
                     return
-                self._greeted[sock] = service
+                grant, self._greeted[sock] = self._grants[service](), service
                 try:
-                    link = await secure(sock, self._credentials, service, accepts=True)
+                    link = await secure(sock, self._credentials, service, True, grant)
                 finally:
                     del self._greeted[sock]
             await _authenticate(link)

@@ -11,9 +11,9 @@ from swarmfill.net.channel import Channel
 class SecureChannel(Channel):
     """Nothing may be sent before `shake_hands` has returned."""
 
-    def __init__(self, trust: _native.Trust, accepts: bool) -> None:
+    def __init__(self, trust: _native.Trust, accepts: bool, grant: int = 0) -> None:
         super().__init__()
-        self.session = _native.Session(trust, accepts)
+        self.session = _native.Session(trust, accepts, grant)
         self._is_established = False
 
     async def shake_hands(self) -> None:

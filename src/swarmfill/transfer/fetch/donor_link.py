@@ -15,6 +15,7 @@ import msgspec
 
 from swarmfill import _native
 from swarmfill.bulk import streams
+from swarmfill.bulk.flow import FAR_S, FEW_STREAMS
 from swarmfill.bulk.streams import Counters, Inflow
 from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.net import address as addresses
@@ -65,7 +66,7 @@ class DonorLink:
         self.key = self._inflow.key
         self._endpoint: tuple[str, int] | None = None
         self._link: Link | None = None
-        self._wanted_at = math.inf
+        self._wanted_at, self._granted = math.inf, streams.MAX_STREAMS
         self.warms_among = 0
         """Set this to the number of donors before the link is up, to have its streams warmed."""
         self.on_sized: Callable[[int], object] = bool
@@ -109,8 +110,17 @@ class DonorLink:
         return answers
 
     def widen(self, count: int) -> bool:
+        """The donor's handshake says how many streams it grants, as a crowd gets few.
+
+        Far ones cannot wait for that, so they connect meanwhile, and take no thread.
+        """
         self._wanted_at = time.monotonic()
-        return bool(self.error) or not self._endpoint or self._inflow.widen(self._endpoint, count)
+        if self.error or not self._endpoint:
+            return True
+        if self._link:
+            return self._inflow.widen(self._endpoint, min(count, self._granted))
+        ahead = max(count - FEW_STREAMS, 0) if self.rtt_s > FAR_S else 0
+        return self._inflow.widen(self._endpoint, min(count, FEW_STREAMS), ahead)
 
     def expect(self, sink: _native.Sink, source: int) -> None:
         if sink is not self._sink:
@@ -211,6 +221,7 @@ class DonorLink:
             if not self._is_called_back:
                 self.rtt_s, self.is_local = min(self.rtt_s, link.rtt_s or self.rtt_s), link.is_local
             self._link, self.name = link, link.peer.name
+            self._granted = link.session.grant or self._granted
             if (donors := self.warms_among) and self._endpoint:
                 link.send(wire.Warm(self.key, donors))
                 count = min(streams.NEAR_STREAMS, streams.stream_share(donors))
@@ -220,6 +231,8 @@ class DonorLink:
                 answer, payload = await link.receive(wire.ANSWERS)
                 if isinstance(answer, wire.Opened) and answer.tuned and not tuning.opens_wide():
                     answer = msgspec.structs.replace(answer, tuned=False)  # Ours starts slowly.
+                if isinstance(answer, wire.Opened):  # It tells of the crowd from now on.
+                    self._granted = streams.MAX_STREAMS
                 if isinstance(answer, wire.Warmed):
                     self.warm_rate = answer.rate
                 elif isinstance(answer, wire.Sized):

@@ -17,7 +17,7 @@ import msgspec
 from swarmfill import _native, shortage
 from swarmfill.bulk.pacer import Pacer, Path
 from swarmfill.bulk.precedence import Precedence
-from swarmfill.bulk.streams import granted_streams
+from swarmfill.bulk.streams import MAX_STREAMS, granted_streams
 from swarmfill.errors import ProtocolError
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
@@ -96,7 +96,7 @@ class Donor:
         self._writable = select.poll()
         self._writable.register(channel, select.POLLOUT)
         channel.setblocking(False)
-        listener.handle(Service.TRANSFER, self._serve)
+        listener.handle(Service.TRANSFER, self._serve, lambda: min(self._grant(None), MAX_STREAMS))
         listener.handle_raw(Service.BULK, lambda sock: _native.accept_stream(sock.detach()))
 
     async def run(self) -> None:
@@ -243,18 +243,19 @@ class Donor:
         return [*(each.outlet for each in self._connections if each.outlet), *self._closing]
 
     def _seat(self, connection: _Connection, key: bytes, joining: bool) -> _native.Outlet:
-        """Gives a connection its outlet and its share of the streams.
+        """Gives a connection its outlet and its share of the streams."""
+        outlet = connection.outlet = connection.outlet or _native.Outlet(key)
+        outlet.accept(self._grant(connection, joining))
+        return outlet
 
-        Connections that are only warming up take no streams from one that is `joining`.
-        """
+    def _grant(self, connection: _Connection | None, joining: bool = True) -> int:
+        """Connections that are only warming up take no streams from one that is `joining`."""
         rivals = (
             each for each in self._connections - {connection} if not (joining and each.warmup)
         )
         others = [each.outlet.counters()[0] for each in rivals if each.outlet]
-        outlet = connection.outlet = connection.outlet or _native.Outlet(key)
         arriving, pool = self._listener.handshakes(Service.TRANSFER), self._server.orders.pool
-        outlet.accept(granted_streams(others, arriving, pool.made.state_bytes if pool else 0))
-        return outlet
+        return granted_streams(others, arriving, pool.made.state_bytes if pool else 0)
 
     # The loop.
 
