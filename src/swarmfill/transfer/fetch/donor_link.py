@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import math
 import threading
 import time
@@ -26,6 +27,7 @@ from swarmfill.transfer import wire
 
 _MAX_UNREAD = 4096
 _HANDSHAKE_S = 1.0
+_SPARED_PINGS = 4
 _UNWANTED_S = 1.0
 """Idle streams are closed after this long.
 
@@ -252,14 +254,18 @@ class DonorLink:
     async def _ping(self, link: Link) -> None:
         """Counts pings and not seconds, so that our own pause is not taken for its silence.
 
-        Its streams count too: a link that they fill can delay the answers for long.
+        Its streams count too: a link that they fill can delay the answers for long. A donor that is
+        heard anyway is pinged only so that it hears of this end, since a swarm has many links.
         """
-        while self._unanswered * wire.PING_S < wire.SILENCE_S:
+        for count in itertools.count(1):
+            if self._unanswered * wire.PING_S >= wire.SILENCE_S:
+                break
             since, read_bytes = time.monotonic(), self.counters.read_bytes
             await asyncio.sleep(wire.PING_S)
             streaming = self.counters.read_bytes > read_bytes
             self._unanswered = 0 if streaming or link.last_heard > since else self._unanswered + 1
             if not streaming and time.monotonic() - self._wanted_at > _UNWANTED_S:
                 self._inflow.trim()
-            link.send(wire.Ping())
+            if self._unanswered or count % _SPARED_PINGS == 0:
+                link.send(wire.Ping())
         link.abort(TimeoutError(f"silent for {wire.SILENCE_S:.0f} s"))
