@@ -25,8 +25,9 @@ _AHEAD_BYTES = 160 << 20
 _MAPPED_BYTES = 1 << 20
 _SLICES, _LEAST_BYTES, _MOST_BYTES = 64, 1 << 10, 4 << 20
 """An update is cut into so many equal slices, within these sizes."""
-_PIECE_BYTES = 128 << 10
-"""Peers ask each other for pieces: runs of slices of at least this size, each in one message."""
+_PIECES, _LEAST_PIECE_BYTES, _PIECE_BYTES = 8, 128 << 10, 512 << 10
+"""Peers ask each other for pieces, which are runs of slices. Each costs a link and two messages, so
+there are only so many, unless that makes them larger than the last."""
 _RACE_GAIN = 2.0
 _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
@@ -69,7 +70,8 @@ class _Download:
 
     @property
     def piece_bytes(self) -> int:
-        return math.ceil(_PIECE_BYTES / self.slice_bytes) * self.slice_bytes
+        least_bytes = min(max(self.size // _PIECES, _LEAST_PIECE_BYTES), _PIECE_BYTES)
+        return math.ceil(least_bytes / self.slice_bytes) * self.slice_bytes
 
     def piece_at(self, start: int) -> range:
         """The starts of the slices of the piece that begins there."""
