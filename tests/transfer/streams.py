@@ -46,6 +46,7 @@ def ship(outlet, content, serial=0, *, sink=SINK, shard=0, version=VERSION, step
 class Port:
     def __init__(self):
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
+        self.number = self._listener.getsockname()[1]
         self._thread = threading.Thread(target=self._serve)
         self._thread.start()
 
