@@ -152,6 +152,7 @@ PyObject *end_hasten(End *self, PyObject *unused) {
 /* The oldest stream stays. It is the likeliest to have got through a limit on connections. */
 PyObject *end_trim(End *self, PyObject *unused) {
     if (!require_own(self->threads.generation)) return NULL;
+    settle_ahead(self, 0);
     pthread_mutex_lock(&self->threads.lock);
     for (Socket *sock = self->threads.sockets; sock && sock->next; sock = sock->next) shutdown(sock->fd, SHUT_RDWR);
     pthread_mutex_unlock(&self->threads.lock);

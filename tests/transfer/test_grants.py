@@ -29,7 +29,7 @@ def first_bytes(sock):
         return b""
 
 
-@pytest.mark.parametrize("wanted", [2, 5, 12, None])
+@pytest.mark.parametrize("wanted", [2, 5, 12, "stop", "trim"])
 def test_connections_ahead_are_silent_until_they_are_used_or_ended(wanted):
     with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
         inflow, endpoint = Inflow(), listener.getsockname()
@@ -42,8 +42,8 @@ def test_connections_ahead_are_silent_until_they_are_used_or_ended(wanted):
 
         wait_until(lambda: said(Service.BULK.value) == 2)
         assert said(None) == 10 and inflow.counters.threads == 2
-        if wanted is None:
-            inflow.stop()
+        if isinstance(wanted, str):
+            getattr(inflow, wanted)()
             wait_until(lambda: not said(None))
             return
         inflow.widen(endpoint, wanted)
