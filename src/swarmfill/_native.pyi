@@ -248,7 +248,7 @@ class _End:
 
     def __init__(self, key: bytes, /) -> None: ...
     def dial(self, ip: str, port: str, more_streams: int, ahead: int = 0, /) -> None:
-        """It only connects `ahead` more. The next call uses as many as it wants, and ends the rest."""
+        """It only connects `ahead` more. The next call uses those it wants, and ends the rest."""
 
     def accept(self, most_streams: int, /) -> None: ...
     def hasten(self) -> None:

@@ -21,7 +21,8 @@ unsigned long rtt_us, delivery_rate, pacing_rate, unsent_bytes, restarts;
 char congestion[16];
 
 int getsockopt(int fd, int level, int name, void *value, socklen_t *size) {
-    int outcome = ((typeof(&getsockopt))dlsym(RTLD_NEXT, "getsockopt"))(fd, level, name, value, size);
+    typeof(&getsockopt) real = dlsym(RTLD_NEXT, "getsockopt");
+    int outcome = real(fd, level, name, value, size);
     if (level == IPPROTO_TCP && name == TCP_CONGESTION) strcpy(value, congestion);
     if (level == IPPROTO_TCP && name == TCP_INFO) {
         struct tcp_info *info = value;
