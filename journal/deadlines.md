@@ -197,7 +197,7 @@ A model that had not written the design reviewed its first state, and played its
 | After another's fault, sound members at 1 Gbit/s stayed resting: 4% of their offers counted. | They go on receiving in stripes, and a step waits for them once they are near. |
 | A black hole *into* a region stopped the syncs. | Nobody waits for a muted region, and a leader in one hands over. |
 | Muting ignored a region's size. | The fewest members are muted. |
-| Two cuts left a region out, unnamed. | It is named, with both routes. [It still does not count](bugs/two-cuts-leave-a-region-out.md). |
+| Two cuts left a region out, unnamed. | It is named, with both routes. [It now counts through a relay](bugs/two-cuts-leave-a-region-out.md). |
 | A thin uplink counted in 2% of the syncs. | It limits itself, and counts in a fifth to a quarter. |
 | A region with one owner was never named. | Routes whose heartbeats fail are named, whatever crosses them. One that only drops large packets between lone members shows as slow links. |
 | `Tally.lacks` had no limit, and went to every peer. | It has one, and goes only upward. Heartbeats upward are still four times as frequent in a sum that takes over 0.3 s. |
@@ -223,4 +223,3 @@ A model that had not written the design reviewed its first state, and played its
 4. **Far hops are no longer overlapped** with the step before, which probably explains the higher lag under loss.
 5. **The leader walks the group** in most of its polls.
 6. **A machine that stops and goes is found slowly,** at a lag of about 20, since each stop is shorter than any deadline.
-7. **Two cuts** need a bridge for descriptions, and a further hop for stripes.

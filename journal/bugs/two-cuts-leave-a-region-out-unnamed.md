@@ -9,6 +9,6 @@ and `status` named neither its members nor the route. Without a sampler, work th
 
 **Cause.** No region reaches all the others. The leader must hear a member's description, and a stripe takes no detour through a third region. Only members that were timed as slow were named.
 
-**Fix.** Members that the leader has not reached for 5 s, though a witness does, are named, and so are both routes. [Their offers still do not count](two-cuts-leave-a-region-out.md).
+**Fix.** Members that the leader has not reached for 5 s, though a witness does, are named, and so are both routes. [They have since been made to count](two-cuts-leave-a-region-out.md).
 
-**Test.** `tests/lab/simulator/test_deadlines.py::test_under_two_cuts_the_region_that_cannot_count_is_named_with_both_routes`
+**Test.** `tests/lab/simulator/test_deadlines.py::test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes`

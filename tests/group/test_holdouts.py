@@ -122,13 +122,17 @@ def test_a_plan_that_would_lose_values_in_an_idle_owner_is_known():
         ("ab", "aaaaab", "b", "b"),
         ("ab ba", "abbb", "a", "a"),
         ("ba ca da", "abcd", "a", "a"),
-        ("ab ba cd dc", "aabbccd", "abd", "d"),
         ("ax", "ab", "", ""),
     ],
 )
 def test_a_detour_leaves_a_root_and_mutes_the_fewest_members(broken, regions, remote, muted):
     found = detours.detour([tuple(each) for each in broken.split()], Counter(regions), "a")
     assert found == Detour(frozenset(remote), frozenset(muted))
+
+
+def test_under_two_cuts_a_region_goes_through_a_third_and_nobody_is_muted():
+    found = detours.detour([*map(tuple, ["ab", "ba", "cd", "dc"])], Counter("aabbccd"), "a")
+    assert found == Detour(frozenset("bcd"), frozenset(), {"b": "c"})
 
 
 def test_nobody_is_a_holdout_while_many_are_awaited_or_their_trainers_are():

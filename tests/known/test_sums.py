@@ -11,17 +11,6 @@ def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
 
 
-@known("Neither a description nor a stripe takes a detour through a third region.")
-def test_under_two_cuts_every_region_counts():
-    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate("abcd" * 2)]
-    with streaming(hosts, 300_000, 33, 0) as world:
-        world.timeline.run(5)
-        fault_table.two_cuts(world)
-        world.timeline.run(12)
-        counted = set().union(*(names for _, names in world.ledger.contributors[-10:]))
-        assert counted == world.workers.keys()
-
-
 @known("Members that trail report nothing, so they are found one level of their tree at a time.")
 def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
     hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate("abcd" * 2)]

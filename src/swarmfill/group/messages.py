@@ -19,7 +19,17 @@ from swarmfill.group.events import (
     Slots,
 )
 from swarmfill.group.link_times import MAX_REPORTED
-from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
+from swarmfill.group.log.records import (
+    Count,
+    Digest,
+    Member,
+    Notes,
+    Payload,
+    Record,
+    Relays,
+    Text,
+    View,
+)
 from swarmfill.group.tree import MAX_TREES
 from swarmfill.roots import Lineage
 from swarmfill.roots.table import PartRoots
@@ -51,10 +61,12 @@ class Hop(enum.IntEnum):
     FROM_TRAINER = 0
     TO_OWNER = 1
     TO_REGION = 2
-    TO_ROOT = 3
-    FROM_ROOT = 4
-    FROM_REGION = 5
-    FROM_OWNER = 6
+    TO_RELAY = 3
+    TO_ROOT = 4
+    FROM_ROOT = 5
+    FROM_RELAY = 6
+    FROM_REGION = 7
+    FROM_OWNER = 8
 
 
 MAX_MEMBERS = 4096
@@ -118,6 +130,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
     remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)] = ()
     """The regions that are the root of no stripe, since some route to or from them is broken."""
+    via: Relays = {}
+    """For each of those that reaches no root: the region that passes its stripes on."""
     needed_rate: Count = 0
     """The bytes a second in which training makes updates, if it does not wait for the sums."""
     renewed: bytes = b""

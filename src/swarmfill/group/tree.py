@@ -102,7 +102,8 @@ class Topology:
         for leaf, parent in attached.items():
             self._leaves[parent] = (*self._leaves.get(parent, ()), leaf)
         self.rank = {name: rank for rank, name in enumerate(slots)}
-        self.heads = (*(names[0] for names in trees.values()), *self._leaves.get("", ()))
+        tops = (names[0] for names in trees.values() if names[0] not in attached)
+        self.heads = (*tops, *self._leaves.get("", ()))
         self._place = {
             name: (names, position)
             for names in trees.values()

@@ -107,7 +107,9 @@ def test_a_black_hole_into_a_region_costs_only_its_own_work():
         assert costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
 
 
-def test_under_two_cuts_the_region_that_cannot_count_is_named_with_both_routes():
+def test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes(monkeypatch):
+    monkeypatch.setattr(Inquiry, "relays", lambda _: {})
+
     def story():
         with run("abcd" * 2, overlap=33) as world:
             assert costs_only_its_own_work(world, "two-cuts", 12) == view(world).slow_links.keys()

@@ -14,7 +14,6 @@ from swarmfill.group.paxos.instance import Paxos
 from swarmfill.lab.simulator.story import play
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
-    contributors,
     group,
     hosts,
     run_briskly_until,
@@ -116,7 +115,7 @@ def test_in_a_ring_the_lead_goes_to_whoever_loses_the_fewest_trainers_and_stays(
     index = view(world).index
     cut(world, "ab cd")
     assert longest_gap_s(world, 15) < 3
-    assert contributors(world, view(world).step - 1) == names_in(world, "abc")
+    assert view(world).proposer in names_in(world, "c") and world.whole()
     assert len(leaders_since(world, index)) == 2 and len(view(world).members) == 9
 
 

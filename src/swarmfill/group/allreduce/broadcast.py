@@ -88,6 +88,6 @@ def newcomers(context: Context, proposal: Proposal) -> list[str]:
     if not proposal.record.ranked:
         return []
     after, me = proposal.view, context.me.name
-    coming = Topology((), after.trees, after.fan_out, after.attached)
+    coming = Topology((), after.trees, after.fan_out, after.parents)
     names = (name for name in proposal.record.ranked if name in context.view.members)
     return [name for name in names if (coming.parent(name) or proposal.ballot[1]) == me]

@@ -320,9 +320,18 @@ class Round:
             return False
         if context.resting or self.attempts.leaves_out(context.me.name):
             return False  # Its children send their parts straight to the leader.
-        return (
-            child not in self._arrived and context.relies_on(child) and not context.lagging(child)
-        )
+        if child in self._arrived or not context.relies_on(child):
+            return False
+        return not context.lagging(child) or self._has_no_other_way(child)
+
+    def _has_no_other_way(self, child: str) -> bool:
+        """The plan counts on it, or may, and its part cannot go straight to the leader."""
+        context, plan = self._context, self.attempts.plan
+        if not (context.is_relayed(child) and context.view.is_striped(context.view.length)):
+            return False
+        if not plan:
+            return not context.far_behind(context.peer(child).state.index)
+        return bool(int.from_bytes(plan.contributors, "little") & context.topology.mask(child))
 
     def _send_direct(self, leader: str, sealed: tuple[Part, Payload], enough: Receipt) -> None:
         context, late = self._context, sealed is self._late

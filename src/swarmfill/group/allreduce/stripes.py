@@ -79,6 +79,8 @@ class StripeLayout(NamedTuple):
     """Everybody's cell."""
     roots: tuple[Cell, ...]
     """The cells whose owners add stripes up for the whole group."""
+    via: tuple[tuple[str, str], ...] = ()
+    """Regions whose stripes pass through another on the way to the roots, each with that one."""
 
     @property
     def loses_nothing(self) -> bool:
@@ -93,7 +95,11 @@ class StripeLayout(NamedTuple):
 
         def distance(name: str) -> int:
             cell = self.homes[name]
-            return 0 if cell is home else 1 if cell.region == home.region else 2
+            if cell.region == home.region:
+                return cell is not home
+            return (
+                2 if {(cell.region, home.region), (home.region, cell.region)} & {*self.via} else 3
+            )
 
         hops = {name: Hop.FROM_OWNER - distance(name) for name in awaited.totals}
         hops |= {name: Hop.TO_OWNER + distance(name) for name in awaited.terms}
@@ -114,6 +120,7 @@ class _Roles(NamedTuple):
     shares: bytes
     cells: tuple[CellPlan, ...]
     remote: tuple[str, ...]
+    via: tuple[tuple[str, str], ...]
 
 
 def names_in(view: View, packed: bytes) -> tuple[str, ...]:
@@ -164,7 +171,7 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
     size = min(length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, length // 4), 2 * length // MAX_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
-    roles = found.cells, found.roots, found.contributors
+    roles = found.cells, found.roots, found.via, found.contributors
     return _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
 
 
@@ -186,9 +193,8 @@ def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
 
 def layout(view: View, plan: StripePlan) -> StripeLayout:
     """Raises `ProtocolError` unless the plan has everybody in one cell that has an owner."""
-    roles = _Roles(
-        plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells, plan.remote
-    )
+    ways = plan.remote, (*plan.via.items(),)
+    roles = _Roles(plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells, *ways)
     return _layout(roles, view.slots, (*view.trees.items(),), (*plan.guests.items(),))
 
 
@@ -210,36 +216,67 @@ def _layout(
         owning = owning or {plan.leader: 1}
         regions = {name: region for region, names in trees for name in names} | dict(guests)
         found = cells.deal(owning, [*everyone], regions)
-    found = _without_strangers(found, plan.remote, trees)
+    found = _without_strangers(found, plan.remote, trees, dict(plan.via))
     members = [name for cell in found for name in cell.members]
     if sorted(members) != sorted(everyone) or not all(any(cell.seats) for cell in found):
         raise ProtocolError("a plan's cells do not match its members")
     contributors = frozenset(_names_in(slots, plan.contributors))
     homes = {name: cell for cell in found for name in cell.members}
     roots = tuple(cell for cell in found if cell.region not in plan.remote) or found
-    return StripeLayout(found, owning, contributors, homes, roots)
+    present, relayed = {cell.region for cell in found}, {region for region, _ in plan.via}
+    unrooted = present - {cell.region for cell in roots}
+    via = tuple((a, b) for a, b in plan.via if a in unrooted and b in present - relayed)
+    return StripeLayout(found, owning, contributors, homes, roots, via)
 
 
 def _without_strangers(
-    every_cell: tuple[Cell, ...], remote: Collection[str], trees: _Trees
+    every_cell: tuple[Cell, ...], remote: Collection[str], trees: _Trees, via: Mapping[str, str]
 ) -> tuple[Cell, ...]:
-    """Members with no owner in their own region send to the regions that everybody reaches."""
-    hubs = [cell for cell in every_cell if cell.region not in remote]
-    if not remote or not hubs:
+    """Members with no owner in their own region send to the regions that everybody reaches, or to
+    the one that relays for theirs."""
+    if not remote or all(cell.region in remote for cell in every_cell):
         return every_cell
     regions = {name: region for region, names in trees for name in names}
-    kept, strangers = list[Cell](), dict[str, str]()
-    for cell in (each for each in every_cell if each.region in remote):
-        own = tuple(name for name in cell.others if regions.get(name) == cell.region)
-        strangers |= {name: "" for name in cell.others if name not in own}
+    relaying = {cell.region for cell in every_cell}.intersection(via.values())
+    kept, strangers, relayed = list[Cell](), dict[str, str](), dict[str, str]()
+    for cell in every_cell:
+        foreign = [name for name in cell.others if regions.get(name) != cell.region]
+        relayed |= {
+            n: via[regions.get(n, "")] for n in foreign if via.get(regions.get(n, "")) in relaying
+        }
+        strangers |= {name: "" for name in foreign if cell.region in remote and name not in relayed}
+        own = tuple(name for name in cell.others if name not in strangers and name not in relayed)
         kept.append(cell._replace(others=own))
-    return *cells.add(hubs, strangers), *kept
+    hubs = [cell for cell in kept if cell.region not in remote]
+    rest = (cell for cell in kept if cell.region in remote)
+    return cells.add((*cells.add(hubs, strangers), *rest), relayed)
+
+
+class _CellTree(NamedTuple):
+    """How one stripe climbs through the cells."""
+
+    regions: Mapping[str, Sequence[Cell]]
+    heads: Mapping[str, Cell]
+    root: Cell
+    via: Mapping[str, str]
+
+    def above(self, cell: Cell) -> Cell:
+        if (head := self.heads[cell.region]) is not cell:
+            return head
+        return self.heads[self.via[cell.region]] if cell.region in self.via else self.root
+
+    def below(self, cell: Cell) -> list[Cell]:
+        if self.heads[cell.region] is not cell:
+            return []
+        far = (h for h in self.heads.values() if h is not self.root and self.above(h) is cell)
+        return [*far, *(each for each in self.regions[cell.region] if each is not cell)]
 
 
 @functools.lru_cache(maxsize=16)
 def _duties(
     every_cell: tuple[Cell, ...],
     roots: tuple[Cell, ...],
+    via: tuple[tuple[str, str], ...],
     contributors: frozenset[str],
     length: int,
     size: int,
@@ -263,16 +300,16 @@ def _duties(
             root = roots[bisect.bisect(bounds, root_turn * bounds[-1])]
             heads = {region: own[int(head_turn * len(own))] for region, own in regions.items()}
             heads[root.region] = root
-            above = root if heads[home.region] is home else heads[home.region]
-            parent = None if home is root else above.owner(place)
-            below = [*heads.values()] if home is root else []
-            below += regions[home.region] if heads[home.region] is home else ()
-            followers = (*(cell.owner(place) for cell in below if cell is not home), *cell_peers)
-            for cell in (each for each in below if each is not home and is_deposited):
-                owner, is_head = cell.owner(place), heads[cell.region] is cell
-                lower = (c.owner(place) for c in regions[cell.region] if is_head and c is not cell)
-                if not (givers[cell] <= {owner} and contributors.isdisjoint(lower)):
-                    adders.add(owner)
+            tree = _CellTree(regions, heads, root, dict(via))
+            parent, below = (
+                None if home is root else tree.above(home).owner(place),
+                tree.below(home),
+            )
+            followers = (*(cell.owner(place) for cell in below), *cell_peers)
+            for cell in below if is_deposited else ():
+                lower = (c.owner(place) for c in tree.below(cell))
+                if not (givers[cell] <= {cell.owner(place)} and contributors.isdisjoint(lower)):
+                    adders.add(cell.owner(place))
         feeders = tuple(name for name in followers if name in contributors)
         depositors = tuple(name for name in feeders if is_deposited and name not in adders)
         found.append(Duty(start, min(start + size, length), parent, feeders, followers, depositors))

@@ -20,6 +20,8 @@ class Detour(NamedTuple):
     """The regions that are the root of no stripe, and so exchange nothing with each other."""
     muted: frozenset[str] = frozenset()
     """Those of them that cannot exchange stripes with the roots. They get the total if they can."""
+    via: Mapping[str, str] = {}
+    """For each that is cut off from the roots but not muted: the region that passes its stripes."""
 
 
 def apart(edges: Iterable[Edge], regions: Mapping[str, str], most: int = 1) -> set[Edge]:
@@ -31,8 +33,11 @@ def apart(edges: Iterable[Edge], regions: Mapping[str, str], most: int = 1) -> s
     return {route for route, lacking in routes.items() if cover(lacking, "", most) is None}
 
 
-def detour(broken: Collection[Edge], sizes: Mapping[str, int], favored: str) -> Detour:
-    """The one in which the most members count, and then the most receive."""
+def detour(
+    broken: Collection[Edge], sizes: Mapping[str, int], favored: str, tried: Mapping[str, str] = {}
+) -> Detour:
+    """The one in which the most members count, and then the most receive. Where some relays to the
+    `favored` region are `tried`, many routes have failed, so no other is relied on."""
     routes = {route for route in broken if route[0] in sizes and route[1] in sizes}
     if not routes:
         return Detour()
@@ -43,13 +48,27 @@ def detour(broken: Collection[Edge], sizes: Mapping[str, int], favored: str) -> 
     def parted(region: str) -> set[str]:
         return unreached(region) | {sender for sender, receiver in routes if receiver == region}
 
-    def loss(hub: str) -> tuple[int, int, bool]:
-        muted, deaf = (sum(sizes[each] for each in some(hub)) for some in (parted, unreached))
-        return muted, deaf, favored in parted(hub)
+    def relays(hub: str) -> dict[str, str]:
+        """Only a route that is cut both ways has surely been found in full."""
+        lost = parted(hub)
+        cut = (r for r in sorted(lost) if all({(r, o), (o, r)} <= routes for o in parted(r)))
+        return {r: min(links) for r in cut if (links := sizes.keys() - lost - parted(r))}
 
-    muted = parted(hub := min(sorted(sizes), key=loss))
-    roots = {r for r in sizes if parted(r) <= muted and unreached(r) <= unreached(hub)} - muted
-    return Detour(frozenset(sizes.keys() - roots), frozenset(muted))
+    def loss(hub: str) -> tuple[int, int, bool, int]:
+        via = relays(hub)
+        muted, deaf = (
+            sum(sizes[r] for r in some(hub) - via.keys()) for some in (parted, unreached)
+        )
+        return muted, deaf, favored in parted(hub), len(via)
+
+    if tried and favored in sizes:
+        via = {a: b for a, b in tried.items() if {a, b} <= sizes.keys()}
+        return Detour(
+            frozenset(sizes.keys() - {favored}), frozenset(parted(favored) - via.keys()), via
+        )
+    lost, via = parted(hub := min(sorted(sizes), key=loss)), relays(hub)
+    roots = {r for r in sizes if parted(r) <= lost and unreached(r) <= unreached(hub)} - lost
+    return Detour(frozenset(sizes.keys() - roots), frozenset(lost - via.keys()), via)
 
 
 class Detours:
@@ -68,9 +87,17 @@ class Detours:
         context, view = self._context, self._context.view
         regions = {name: region for region, names in view.trees.items() for name in names}
         heard = view.ranked.keys() & regions.keys()
-        owning = {regions[name] for name in heard if name not in self._unfit}
+        relays = self._relays()
+        owning = {regions[name] for name in heard if relays or name not in self._unfit}
         sizes = Counter(regions[name] for name in heard if regions[name] in owning)
-        return detour(self.broken, sizes, context.me.region)
+        return detour(self.broken, sizes, context.me.region, relays)
+
+    def _relays(self) -> dict[str, str]:
+        """The view's, less those that an earlier leader needed and this one does not."""
+        context, view = self._context, self._context.view
+        heads = {region: view.trees[region][0] for region in view.relays}
+        lost = (r for r, head in heads.items() if head in view.members and not context.trusts(head))
+        return {region: view.relays[region] for region in lost}
 
     def muted(self) -> list[str]:
         trees = self._context.view.trees
@@ -92,7 +119,8 @@ class Detours:
         """A route that does not even carry those needs no deadline and no trial. Says whether
         there is a new one."""
         before, until = len(self.broken), (self._context.clock.now + _BROKEN_S, self._sums + 1)
-        for a, b in parted_regions(self._context):
+        relayed = [(self._context.me.region, region) for region in self._relays()]
+        for a, b in (*parted_regions(self._context), *relayed):
             for route in (a, b), (b, a):
                 self.broken[route] = max(until, self.broken.get(route, until))
         return len(self.broken) > before

@@ -74,7 +74,7 @@ class Latecomers:
         self._context = context
         self._records = defaultdict[str, _Record](_Record)
         self._behind_since: dict[str, float] = {}
-        self._is_overlapped = False
+        self._is_overlapped, self._unrelayed_at = False, context.clock.now
         self._went_without = {*context.view.slow_links}
         self.unreached: list[str] = []
         """Those that have long been parted from the leader."""
@@ -152,7 +152,10 @@ class Latecomers:
     def after_step(self, is_behind: bool = False) -> dict[str, bool]:
         """The view's next `slow_links`, after any step: the rests that are over have ended."""
         view, now = self._context.view, self._context.clock.now
-        links = dict(view.slow_links)
+        links, self._unrelayed_at = (
+            dict(view.slow_links),
+            self._unrelayed_at if view.relays else now,
+        )
         least_s = _OVERLAPPED_REST_S if self._is_overlapped else _LEAST_REST_S
         for name in view.resting:
             record = self._records[name]
@@ -212,6 +215,8 @@ class Latecomers:
         context = self._context
         if name == context.me.name:
             return True
+        if context.is_relayed(name):  # Only a trial can tell, once it has had the time.
+            return context.clock.now - self._unrelayed_at > _TRAILING_S
         state = context.peer(name).state
         if self._is_overlapped and name in context.view.ranked:
             # On a link that is nearly full it draws level only if a step waits for it.
