@@ -72,7 +72,7 @@ class Hop(enum.IntEnum):
 MAX_MEMBERS = 4096
 Ranks = Annotated[bytes, msgspec.Meta(max_length=2 * MAX_MEMBERS)]
 """Two little-endian bytes for each."""
-Lacks = dict[Count, tuple[Hop, Ranks, Ranks, Seconds]]
+Lacks = dict[Count, tuple[Hop, Ranks, Ranks, Seconds, Count]]
 """By rank, each member's `Lack`."""
 
 
@@ -186,6 +186,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """As in `Headway`."""
     slack_s: Seconds | None = None
     """The median of the sender's `slack_s` and its children's. None if none has given one."""
+    series: tuple[Count, Attempt] | None = None
+    """As the plan has it. Within one, a sender that trails still says what it lacks."""
 
 
 class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -10,6 +10,7 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits
+from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.leader import deadlines, detours, remedies
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
@@ -105,6 +106,17 @@ def test_a_black_hole_into_a_region_costs_only_its_own_work():
     """An overlap of 8 is too short for that, which `known/test_sums.py` shows."""
     with run(sync_bytes=300_000) as world:
         assert costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
+
+
+def test_members_that_trail_say_what_they_lack():
+    def story():
+        with run(sync_bytes=300_000, overlap=8) as world:
+            world.timeline.run(0.2)  # The hole opens while the region is receiving a total.
+            sound = world.workers.keys() - fault_table.black_hole_into(world)
+            world.timeline.run(8)
+            assert all(b - a < 1 for name in sound for a, b in world.workers[name].all_waits())
+
+    assert_needs_its_rule(story, Tallies, "_earlier_lacks", lambda *_: {})
 
 
 def test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes(monkeypatch):

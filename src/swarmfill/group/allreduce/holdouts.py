@@ -27,6 +27,12 @@ class Lack(NamedTuple):
     """Those of them from which nothing at all is arriving."""
     at_s: float = 0.0
     """How long it had followed the plan when it said so. Reports take a while to climb."""
+    behind: int = 0
+    """By how many records it trails. It then speaks of an earlier step."""
+
+    @property
+    def stage(self) -> tuple[int, Hop]:
+        return -self.behind, self.hop
 
 
 class Holdouts(NamedTuple):
@@ -37,6 +43,7 @@ class Holdouts(NamedTuple):
     still: frozenset[Edge] = frozenset()
     """Those of them on which nothing is moving."""
     unheard: frozenset[str] = frozenset()
+    quiet: frozenset[str] = frozenset()
 
 
 class Reports(NamedTuple):
@@ -49,6 +56,8 @@ class Reports(NamedTuple):
     hidden: Collection[str]
     """They report through one of those, so nothing is held against them."""
     now_s: float
+    quiet: Collection[str] = ()
+    """Those of the `unheard` whose heartbeats have stopped too."""
 
 
 def find(
@@ -63,7 +72,7 @@ def find(
     What the `spared` lack or owe is put down to the other ends, however many stand still. The
     `suspects` answer for all their edges that are moving.
     """
-    lacks, unheard, hidden, now_s = reports
+    lacks, unheard, hidden, now_s, quiet = reports
     most -= len(unheard) + sum(lack.hop is Hop.FROM_TRAINER for lack in lacks.values())
     if most < 0:
         return None
@@ -72,7 +81,7 @@ def find(
         for name, lack in lacks.items()
         for sender in lack.senders
         if sender not in unheard and sender not in hidden
-        if lacks.get(sender, lack).hop >= lack.hop
+        if lacks.get(sender, lack).stage >= lack.stage
     )
     still = frozenset(edge for edge in edges if edge[0] in lacks[edge[1]].still)
     forced = {a for edge in edges for a, b in (edge, edge[::-1]) if b in spared and a not in spared}
@@ -88,7 +97,7 @@ def find(
         for name in filter(seen_s.__contains__, edge):
             seen_s[name] = max(seen_s[name], lacks[edge[1]].at_s)
     seen_s |= dict.fromkeys(sorted(unheard), now_s)
-    return Holdouts(seen_s, edges, still, frozenset(unheard))
+    return Holdouts(seen_s, edges, still, frozenset(unheard), frozenset(quiet))
 
 
 def cover(edges: Iterable[Edge], favored: str, most: int) -> list[str] | None:

@@ -45,7 +45,8 @@ class Tallies:
         if context.ranked:
             rank = context.topology.rank[context.me.name]
             if is_upward and (own := self._lack()):
-                lacks[rank] = own.hop, self._packed(own.senders), self._packed(own.still), own.at_s
+                packed = self._packed(own.senders), self._packed(own.still)
+                lacks[rank] = own.hop, *packed, own.at_s, 0
             if context.link_times.sent_rate:
                 rates[rank] = context.link_times.sent_rate
             if headway.checksum is not None:
@@ -64,6 +65,7 @@ class Tallies:
             checksums,
             headway.has_lost_streams or any(each.has_lost_streams for each in below),
             self._usual_slack_s(below),
+            attempts.plan.series,
         )
 
     # For the leader.
@@ -103,16 +105,18 @@ class Tallies:
         lacks = {me: own} if (own := self._lack()) else {}
         for rank in bits.ranks(awaited):
             if report := reports.get(rank):
-                hop, senders, still, at_s = report
+                hop, senders, still, at_s, behind = report
                 named = self._named(senders, awaited), self._named(still, awaited)
-                lacks[view.slots[rank]] = Lack(hop, *named, at_s)
+                lacks[view.slots[rank]] = Lack(hop, *named, at_s, behind)
         quiet_names = {view.slots[rank] for rank in bits.ranks(quiet & awaited)} - lacks.keys()
         unreported = {view.slots[n] for n in bits.ranks(awaited & ~attempts.holders)} - lacks.keys()
-        below_late = (context.topology.subtree(name) for name in {*quiet_names, *late})
+        trailing = (name for name, lack in lacks.items() if lack.behind)
+        below_late = (context.topology.subtree(name) for name in {*quiet_names, *late, *trailing})
         rerouted = direct if attempts.age_s > _REROUTING_S else ()
         unseen = {n for n in unreported if not (n in rerouted and context.confirms(n))}
         hidden = unseen & {n for each in below_late for n in islice(each, 1, None)} - quiet_names
-        return Reports(lacks, (unreported | quiet_names) - hidden - {me}, hidden, attempts.age_s)
+        unheard = (unreported | quiet_names) - hidden - {me}
+        return Reports(lacks, unheard, hidden, attempts.age_s, quiet_names - {me})
 
     def _heard(self) -> list[Tally]:
         return self._attempts.tallies(self._context.peers.table.values())
@@ -144,7 +148,16 @@ class Tallies:
             for tally in self._attempts.tallies([peer]):
                 lacks |= tally.lacks
                 quiet |= int.from_bytes(tally.quiet, "little") & self._attempts.receivers
+            lacks |= self._earlier_lacks(peer.gossip.tally)
         return lacks, quiet
+
+    def _earlier_lacks(self, tally: Tally | None) -> Lacks:
+        """What a member that is still receiving an earlier total waits for, and those below it."""
+        plan = self._attempts.plan
+        if not (tally and plan and tally.series == plan.series and tally.round < self._round):
+            return {}
+        behind, lacks = self._round - tally.round, tally.lacks.items()
+        return {rank: (*lack[:4], lack[4] + behind) for rank, lack in lacks if lack[1]}
 
     def _packed(self, names: Iterable[str]) -> bytes:
         rank = self._context.topology.rank
