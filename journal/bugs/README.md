@@ -164,7 +164,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Fixed |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Closed |
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
-| 4 | [Under two cuts between regions, one region's work does not count](two-cuts-leave-a-region-out.md) | Open |
+| 4 | [Under two cuts between regions, one region's work did not count](two-cuts-leave-a-region-out.md) | Fixed |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
 ## States
