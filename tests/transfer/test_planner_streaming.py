@@ -41,8 +41,8 @@ class SyncingPath(Path):
 
 
 class SyncingRun(Run):
-    def __init__(self, donors, seed, nic_gbps):
-        super().__init__([10_000_000] * PARTS, donors, seed, nic_gbps, queue_s=0.05)
+    def __init__(self, donors, seed, part_bytes):
+        super().__init__([part_bytes] * PARTS, donors, seed, nic_gbps=0.25, queue_s=0.05)
         self.phase_s += STEP_S * self.chance.randrange(PARTS, 2 * PARTS)
         self.paths = {name: SyncingPath(self, name, p.donor) for name, p in self.paths.items()}
         ledger, step = self.ledger, self.paths["w0"].step(0)
@@ -57,14 +57,21 @@ class SyncingRun(Run):
         super()._turn(now, live)
 
 
-def behind_a_full_link(seed):
+def behind_a_full_link(seed, part_bytes=10_000_000, limit_s=60.0):
     dice = random.Random(seed)
     rates = [dice.uniform(0.03, 0.2) for _ in range(MEMBERS + PEERS)]
     donors = [Donor(each, dice.choice((30, 50, 80)), tuned=False) for each in rates]
-    return SyncingRun(donors, seed, nic_gbps=0.25).finish()
+    return SyncingRun(donors, seed, part_bytes).finish(limit_s)
 
 
 def test_little_is_fetched_twice_when_each_peer_takes_a_quarter_of_a_round_for_a_part():
     runs = [behind_a_full_link(seed) for seed in range(2)]
     assert all(run.ledger.landed for run in runs)
     assert statistics.fmean(run.waste for run in runs) < 0.06
+
+
+def test_few_of_the_peers_share_a_slow_link_at_once():
+    """Shared among all of them, it would bring no part within a round."""
+    run = behind_a_full_link(0, 107_000_000, limit_s=5.0)
+    peers = list(run.paths.values())[MEMBERS:]
+    assert sum(bool(each.holds) for each in peers) == 8

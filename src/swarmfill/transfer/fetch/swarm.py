@@ -14,7 +14,7 @@ import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from swarmfill.bulk.flow import FAR_S, LEAST_RATE
+from swarmfill.bulk.flow import FAR_S, JUMP_RATE, LEAST_RATE
 from swarmfill.bulk.rendezvous import priority
 from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.planner import Planner
@@ -33,6 +33,8 @@ _MEETING_S = 0.25
 """For so long, a joiner that has yet to hear any of its peers imports little."""
 _CROSSING_S = 0.3
 """Claims that are heard within this time of each other were made independently."""
+_FEW_DRAFTS, _OPEN_S = 8, 4.0
+"""Beyond a few, the drafts at peers hold no more than the joiner's link may carry in this time."""
 _LASTING = 8
 """There is a choice of so many part groups, so that joiners still differ in what they fetch."""
 _LARGE_SHARE = 0.15
@@ -151,6 +153,8 @@ class SwarmPlanner(Planner):
 
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier], holders: Counter[int]) -> bool:
         """Begins the part group with the fewest `holders`, so that it soon has more sources."""
+        if self._has_enough_open():
+            return False
         options = [n for _, n in self._free if n in peer.held]
         lasting = self._lasting(peer, options)
         options.sort(key=lambda n: (n not in lasting, holders[n], -self._ranks[n]))
@@ -162,6 +166,12 @@ class SwarmPlanner(Planner):
             return False
         self._begin_at(peer, part_group)
         return True
+
+    def _has_enough_open(self) -> bool:
+        """The peers share the joiner's link, so with more drafts each would only take longer."""
+        rate = self._intake.ceiling if self._intake.ceiling < math.inf else JUMP_RATE
+        open_bytes = sum(self._shape.part_group_bytes[each.part_group] for each in self._from_peers)
+        return len(self._from_peers) >= _FEW_DRAFTS and open_bytes > rate * _OPEN_S
 
     def _lasting(self, peer: Supplier, part_groups: Sequence[int]) -> set[int]:
         """Those that were written last. Where parts are written in turn, they will last longest.
