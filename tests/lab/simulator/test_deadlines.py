@@ -108,6 +108,28 @@ def test_a_black_hole_into_a_region_costs_only_its_own_work():
         assert costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
 
 
+def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken_routes(
+    monkeypatch,
+):
+    muted = Detours.muted
+
+    def story():
+        with run("abc" * 8, overlap=33) as world:
+            hosts, slow = world.network.hosts, {f"w{n}" for n in range(18, 24)}
+            pairs = itertools.permutations(world.workers, 2)
+            far = ((a, b) for a, b in pairs if hosts[a].region != hosts[b].region)
+            world.network.blocked |= {pair for pair in far if slow.intersection(pair)}
+            syncs = len(world.ledger.contributors)
+            world.timeline.run(6)
+            counted = [names for _, names in world.ledger.contributors[syncs:]]
+            assert len(counted) > 10 and all(names >= hosts.keys() - slow for names in counted)
+            assert not view(world).apart
+
+    # That over a third would be muted is a second guard.
+    monkeypatch.setattr(Detours, "muted", lambda self, more=(): [] if more else muted(self))
+    assert_needs_its_rule(story, remedies, "_SLOW_SHARE", 0)
+
+
 def test_members_that_trail_say_what_they_lack():
     def story():
         with run(sync_bytes=300_000, overlap=8) as world:

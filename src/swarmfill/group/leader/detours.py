@@ -24,13 +24,17 @@ class Detour(NamedTuple):
     """For each that is cut off from the roots but not muted: the region that passes its stripes."""
 
 
-def apart(edges: Iterable[Edge], regions: Mapping[str, str], most: int = 1) -> set[Edge]:
-    """The routes on which more is lacking than `most` members could account for."""
+def apart(
+    edges: Iterable[Edge], regions: Mapping[str, str], few: int = 1, ends: Mapping[str, float] = {}
+) -> set[Edge]:
+    """The routes on which more is lacking than so `few` members could account for, or than each
+    region's number of `ends`."""
     routes: defaultdict[Edge, list[Edge]] = defaultdict(list)
     for edge in edges:
         if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
             routes[route].append(edge)
-    return {route for route, lacking in routes.items() if cover(lacking, "", most) is None}
+    most = {route: max(few, int(min(ends.get(end, 0) for end in route))) for route in routes}
+    return {route for route in routes if cover(routes[route], "", most[route]) is None}
 
 
 def detour(
@@ -81,8 +85,9 @@ class Detours:
         self.avoid(context.view.apart)
         self.follow_heartbeats()
 
-    def present(self) -> Detour:
-        if not self.broken:
+    def present(self, more: Collection[Edge] = ()) -> Detour:
+        """As it would be if `more` routes were broken."""
+        if not (self.broken or more):
             return Detour()
         context, view = self._context, self._context.view
         regions = {name: region for region, names in view.trees.items() for name in names}
@@ -90,7 +95,7 @@ class Detours:
         relays = self._relays()
         owning = {regions[name] for name in heard if relays or name not in self._unfit}
         sizes = Counter(regions[name] for name in heard if regions[name] in owning)
-        return detour(self.broken, sizes, context.me.region, relays)
+        return detour({*self.broken, *more}, sizes, context.me.region, relays)
 
     def _relays(self) -> dict[str, str]:
         """The view's, less those that an earlier leader needed and this one does not."""
@@ -99,9 +104,9 @@ class Detours:
         lost = (r for r, head in heads.items() if head in view.members and not context.trusts(head))
         return {region: view.relays[region] for region in lost}
 
-    def muted(self) -> list[str]:
+    def muted(self, more: Collection[Edge] = ()) -> list[str]:
         trees = self._context.view.trees
-        return [name for region in sorted(self.present().muted) for name in trees[region]]
+        return [name for region in sorted(self.present(more).muted) for name in trees[region]]
 
     def is_leader_deaf(self) -> bool:
         """The total cannot reach this worker's region."""

@@ -21,6 +21,9 @@ _MOST_UNFIT = 1 / 5
 _RELUCTANCE, _RELUCTANT_S = 1.5, 30.0
 """Each plan that unseats somebody makes the leader so much slower to do it again, for so long."""
 
+_SETTLED_S = 10.0
+"""So long after a change of owners, the steps show who is slow under the new deal."""
+
 _COLD_SUMS, _WARM_S = 2, 30.0
 """After a change of owners, or a pause of so long, the far edges of so many sums start slowly."""
 
@@ -34,6 +37,7 @@ class Owners:
         self._unseated_at: deque[float] = deque(maxlen=5)
         self._layout: stripes.StripeLayout | None = None
         self._cold_sums, self._summed_at = _COLD_SUMS, context.clock.now
+        self._changed_at = context.clock.now
         if context.last_plan:
             plan, slots = context.last_plan
             self._ban(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
@@ -41,6 +45,10 @@ class Owners:
     @property
     def are_cold(self) -> bool:
         return self._cold_sums > 0 or self._context.clock.now - self._summed_at > _WARM_S
+
+    @property
+    def are_settled(self) -> bool:
+        return self._context.clock.now - self._changed_at > _SETTLED_S
 
     @property
     def reluctance(self) -> float:
@@ -61,7 +69,7 @@ class Owners:
     def planned(self, plan: StripePlan) -> None:
         before, self._layout = self._layout, stripes.layout(self._context.view, plan)
         if plan.fresh or any(plan.renewed) or not before or _seats(before) != _seats(self._layout):
-            self._cold_sums = _COLD_SUMS
+            self._cold_sums, self._changed_at = _COLD_SUMS, self._context.clock.now
 
     def is_near(self, edge: Edge) -> bool:
         """Such an edge is never cold, since everybody sends to every owner of its cell."""
