@@ -59,7 +59,7 @@ class Lookahead:
         view = self._context.view
         regions = {region: {*names} for region, names in view.trees.items()}
         return (
-            *(view.members, view.slots, view.lift, regions, plan.guests, plan.remote),
+            *(view.members, view.slots, view.lift, regions, plan.guests, plan.remote, plan.via),
             *(plan.receivers, plan.contributors, plan.shares, plan.cells),
             *(plan.offer_bytes, plan.is_hopeful),
         )
