@@ -33,7 +33,7 @@ def apart(
     for edge in edges:
         if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
             routes[route].append(edge)
-    most = {route: max(few, int(min(ends.get(end, 0) for end in route))) for route in routes}
+    most = {route: max(few, round(min(ends.get(end, 0) for end in route))) for route in routes}
     return {route for route in routes if cover(routes[route], "", most[route]) is None}
 
 
