@@ -169,6 +169,10 @@ class Training(ABC):
         """Spans the life of a `Worker`."""
         yield
 
+    def measuring(self) -> contextlib.AbstractContextManager[None]:
+        """Spans a commit on each rank, from before it waits for the loss."""
+        return contextlib.nullcontext()
+
     @abstractmethod
     def editing(self, core: api.Worker, undo: bool) -> contextlib.AbstractContextManager[None]: ...
 
@@ -220,7 +224,12 @@ class Worker:
         `weight` is this gradient's share of the mean, such as its number of tokens.
         """
         require_weight(weight)
-        number = loss.item() if isinstance(loss, torch.Tensor) else loss
+        if isinstance(loss, torch.Tensor):
+            with self._training.measuring():
+                return self._commit_metered(loss.item(), weight)
+        return self._commit_metered(loss, weight)
+
+    def _commit_metered(self, number: float | None, weight: float) -> Commit:
         self.core.controls.meter.enter(time.monotonic())
         result, training = self._commit(number, weight), self._training
         if weight != NO_WEIGHT:

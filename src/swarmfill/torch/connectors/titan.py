@@ -131,7 +131,7 @@ class Trainer(torchtitan.trainer.Trainer):
         return loss
 
     def _commit(self) -> None:
-        loss = float(self._loss) / self._tokens if self._tokens else None
+        loss = self._loss / self._tokens if self._tokens else None
         self._was_used = bool(self.swarm.worker.commit(loss, self._tokens or NO_WEIGHT).used)
 
     def _save(self, step: int, last_step: bool) -> None:

@@ -139,10 +139,11 @@ class RankWorker(Worker):
             return self._real.commit(mean, math.fsum(weights) / team.feed.repeats if weighed else 1)
 
         team.give_gradients()
-        if not team.node.leads:
-            team.training.seeded.repair()
-        given = [None if each is None else as_number(each) for each in (loss, weight)]
-        result: Commit = self._call("commit", lead, Commit, given)
+        with team.training.measuring():
+            if not team.node.leads:
+                team.training.seeded.repair()
+            given = [None if each is None else as_number(each) for each in (loss, weight)]
+            result: Commit = self._call("commit", lead, Commit, given)
         team.wholes.drop_gradients()
         team.feed.is_short = False
         return result

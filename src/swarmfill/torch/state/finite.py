@@ -36,9 +36,9 @@ def all_finite(values: Iterable[object]) -> bool:
 
 
 @torch.no_grad()
-def norm_of(tensors: Iterable[torch.Tensor]) -> float:
+def norm_of(tensors: Iterable[torch.Tensor]) -> torch.Tensor:
     """Of this rank's rows. It may overflow although all values are finite."""
-    return float(torch.nn.utils.get_total_norm(list(map(_dense, tensors))))
+    return torch.nn.utils.get_total_norm(list(map(_dense, tensors)))
 
 
 def _has_nonfinite(dtype: torch.dtype) -> bool:

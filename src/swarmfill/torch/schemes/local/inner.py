@@ -9,6 +9,7 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -37,6 +38,13 @@ from swarmfill.torch.state.weights import Weights
 log = logging.getLogger(__name__)
 
 _MOST_GIVEN = 16
+
+
+class _Measured(NamedTuple):
+    gradients: list[torch.Tensor]
+    """This rank's rows."""
+    norm: torch.Tensor
+    """Of those that it speaks for. Nobody has waited for it yet."""
 
 
 class Inner:
@@ -100,6 +108,7 @@ class Inner:
         """Adds up a number over the worker's ranks."""
         self.speaker: int | None = None
         self._speaks: list[bool] = []
+        self._measured: _Measured | None = None
         self.keep_scale()
 
     def step(
@@ -117,17 +126,14 @@ class Inner:
         the parameters' values, laid end to end. A skipped step lowers the loss scale only if
         `backs_off`.
         """
-        self._require_same_trained()
         self._watch.check(self.stepped, group_is_idle)
+        (gradients, own_norm), self._measured = self._measured or self._measure(), None
         self.wind_schedulers(scheduled)
         scaler = self.scaler
-        gradients = [param.grad for param in self.stepped.values() if param.grad is not None]
         if not gradients:
             self._norm, self._had_gradient = 0.0, False
             return True
-        unscale(scaler, self._optimizers)
-        gradients = list(map(local, gradients))
-        self._norm = self._norm_of(gradients)
+        self._norm = math.sqrt(self.total((own := float(own_norm)) * own))
         self._had_gradient = self._norm != 0
         if finite := math.isfinite(self._norm) or self.agree(all_finite(gradients)):
             if self._clip_norm:
@@ -150,13 +156,30 @@ class Inner:
         """Whether a condition holds on all of the worker's ranks."""
         return not self.total(float(not holds))
 
-    def _norm_of(self, gradients: Sequence[torch.Tensor]) -> float:
-        """Over all ranks, with each value counted once. It needs no collective, on any meshes."""
+    @contextlib.contextmanager
+    def measuring(self) -> Iterator[None]:
+        """Spans a commit. It does what it can while a GPU is still in the backward pass.
+
+        Only `step` may unscale the gradients, or refuse them.
+        """
+        with contextlib.suppress(ConfigError):
+            self._measured = None if self.scaler else self._measure()
+        try:
+            yield
+        finally:
+            self._measured = None
+
+    def _measure(self) -> _Measured:
+        """Each value counts on one rank, so the whole norm needs no collective, on any meshes."""
+        self._require_same_trained()
         params = self.stepped.values()
         self._speaks = self._speaks or [speaks_for(each, self.speaker) for each in params]
-        speaks = (flag for flag, p in zip(self._speaks, params, strict=True) if p.grad is not None)
-        own = norm_of(itertools.compress(gradients, speaks))
-        return math.sqrt(self.total(own * own))
+        given = [each.grad is not None for each in params]
+        if any(given):
+            unscale(self.scaler, self._optimizers)
+        gradients = [local(each.grad) for each in itertools.compress(params, given)]
+        speaks = itertools.compress(self._speaks, given)
+        return _Measured(gradients, norm_of(itertools.compress(gradients, speaks)))
 
     def gradient_norm(self) -> float:
         """Of the last step, before any clipping."""

@@ -343,6 +343,9 @@ class LocalTraining(Scheme, Generic[S]):
     def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
         self._borrower.put_back(faulty, samples)
 
+    def measuring(self) -> contextlib.AbstractContextManager[None]:
+        return self._inner.measuring()
+
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A loop that loads its own batches commits with no gradient when it was dealt none."""
         if not self.team:
