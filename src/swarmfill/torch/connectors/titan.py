@@ -29,6 +29,7 @@ if not hasattr(torchtitan.trainer.Trainer, "forward_backward_step"):
 
 from torchtitan.components.dataloader import BaseDataLoader
 from torchtitan.components.loss import IGNORE_INDEX
+from torchtitan.distributed import utils
 
 _Batch = tuple[dict[str, torch.Tensor], torch.Tensor]
 
@@ -51,12 +52,10 @@ class Trainer(torchtitan.trainer.Trainer):
         for each in datasets_in(dataset):
             _require_form(each, config.training.seq_len)
         self.swarm, self._loading = swarm, options
-        self._clip_norm = config.training.max_norm
         config = copy.copy(config)
         config.dataloader = _NoLoader.Config()
         super().__init__(config)
-        # `commit` clips, so that the norm which it reports is the one from before.
-        self.config.training = dataclasses.replace(config.training, max_norm=math.inf)
+        self._norm = torch.zeros(())
         self._loss, self._tokens = torch.zeros(()), 0
         """The sum over this rank's tokens in the present step, and their number."""
         self._microbatches: list[_Batch] = []
@@ -81,7 +80,7 @@ class Trainer(torchtitan.trainer.Trainer):
         plan = Plan(self._length, size, samples, config.debug.seed or 0)
         parts = self.model_parts[0], _with_hooks(optimizers), schedulers.schedulers, plan
         collate = functools.partial(_collated, *shape, config.training.seq_len)
-        with self.swarm.training(*parts, clip_norm=self._clip_norm, data_mesh=mesh):
+        with self.swarm.training(*parts, clip_norm=config.training.max_norm, data_mesh=mesh):
             self.step = self.swarm.worker.step
             self._batches = self.swarm.batches(self._dataset, collate_fn=collate, **self._loading)
             self.optimizers = SimpleNamespace(zero_grad=_nothing, step=self._commit)
@@ -89,9 +88,12 @@ class Trainer(torchtitan.trainer.Trainer):
             self.checkpointer = SimpleNamespace(
                 load=_nothing, maybe_wait_for_staging=_nothing, save=self._save
             )
+            # `commit` clips, and fills in the norm before torchtitan logs it.
+            clip, utils.clip_grad_norm_ = utils.clip_grad_norm_, lambda *_, **__: self._norm
             try:
                 super().train()
             finally:
+                utils.clip_grad_norm_ = clip
                 self.optimizers, self.lr_schedulers, self.checkpointer = own
         if self.swarm.writes:
             checkpointer.save(self.step, last_step=True)
@@ -133,6 +135,7 @@ class Trainer(torchtitan.trainer.Trainer):
     def _commit(self) -> None:
         loss = self._loss / self._tokens if self._tokens else None
         self._was_used = bool(self.swarm.worker.commit(loss, self._tokens or NO_WEIGHT).used)
+        self._norm.fill_(self.swarm.worker.gradient_norm or 0.0)
 
     def _save(self, step: int, last_step: bool) -> None:
         if step % self.config.checkpoint.interval == 0:
