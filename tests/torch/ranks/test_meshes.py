@@ -153,6 +153,25 @@ def test_workers_with_different_meshes_make_one_pass_and_end_with_equal_bits(lab
     assert sorted(itertools.chain(seen[0], seen[2], *seen[4:])) == list(range(8 * 80))
 
 
+def joined_from(config, seed):
+    """With no FSDP2, the parameters that tensor parallelism leaves alone are plain tensors."""
+    model, replica = build(StreamingDiLoCo, "tensor", seed, 8)
+    if seed is None:
+        with pytest.raises(swarmfill.ConfigError, match="meta device"):
+            replica.found(config)
+        hear("founded")
+    with replica.join(config) if seed is None else replica.found(config):
+        weights = {name: whole(each) for name, each in model.state_dict().items()}
+        tell("joined" if seed is None else "founded")
+        hear("joined")
+    return weights
+
+
+def test_a_model_under_tensor_parallelism_alone_joins_from_meta(lab):
+    founder = lab.start(2, joined_from, lab.config("a"), 0)
+    assert lab.run(2, joined_from, lab.config("b", "a"), None) == lab.results(founder)
+
+
 def declared(config):
     """As under context parallelism, FSDP2 spans four ranks, of which two share each sample."""
     grid = dist.init_device_mesh("cpu", (2, 2), mesh_dim_names=("data", "context"))
@@ -201,6 +220,22 @@ def test_float8_weights_train_and_sync_with_and_without_shards(lab):
     (first, _), (second, loss) = lab.run(2, in_float8, lab.config("b", "a"), 1)
     ((weights, _),) = lab.results(founder)
     assert [a + b for a, b in zip(first, second, strict=True)] == weights and loss < 0.6
+
+
+def test_float8_weights_of_one_process_join_from_meta(configs):
+    float8 = pytest.importorskip("torchao.float8")
+    settings = float8.Float8LinearConfig(enable_fsdp_float8_all_gather=True, emulate=True)
+    models = [nn.Sequential(nn.Linear(16, 16, device=each)) for each in ("cpu", "meta")]
+    float8.convert_to_float8_training(models[1], config=settings)
+    founder, joiner = (StreamingDiLoCo(m, torch.optim.SGD(m.parameters(), 0.1)) for m in models)
+    with pytest.raises(swarmfill.ConfigError, match="meta device"):
+        joiner.found(configs[1])
+    with founder.found(configs[0]), joiner.join(configs[1]) as worker:
+        own, theirs = models[1][0].weight._tensor, models[0][0].weight
+        assert torch.equal(own, theirs)
+        models[1](torch.ones(16, 16)).sum().backward()
+        worker.commit()
+        assert (own < theirs).all()
 
 
 class Packed(torch.Tensor):

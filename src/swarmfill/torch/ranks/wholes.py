@@ -19,6 +19,7 @@ from torch.utils import _pytree as pytree
 from swarmfill.errors import ConfigError
 from swarmfill.torch.device.ring import ring_bytes
 from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
+from swarmfill.torch.state.meta import Unset
 from swarmfill.torch.state.names import modules_of
 from swarmfill.torch.state.sharding import (
     Sharding,
@@ -121,6 +122,7 @@ class Wholes:
         self._sharding, self._real, self._node = sharding, sharding.model, node
         blank = {name for name, p in _named(self._real).items() if local(p).is_meta}
         if blank:
+            Unset(sharding.device).adopt(self._real.named_parameters("model"))  # The plain ones.
             homes = {
                 id(each.sharded_param): "cpu" if each.offload_to_cpu else sharding.device
                 for each in sharding.managed

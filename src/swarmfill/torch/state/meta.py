@@ -11,6 +11,7 @@ from swarmfill.state.premapping import Use
 from swarmfill.torch import memory
 from swarmfill.torch.compat.stepping import gradient_dtype
 from swarmfill.torch.state.tensors import PLAIN
+from swarmfill.torch.state.wrapped import unwrapped, wrapped_like
 
 
 class Unset:
@@ -34,21 +35,21 @@ class Unset:
     def adopt(self, named: Iterable[tuple[str, torch.Tensor]]) -> None:
         given: dict[object, torch.Tensor] = {}  # What was tied by its memory stays so.
         for name, tensor in named:
-            if not (tensor.is_meta and type(tensor) in PLAIN and tensor.layout is torch.strided):
+            plain = unwrapped(tensor)
+            if not (plain.is_meta and type(plain) in PLAIN and plain.layout is torch.strided):
                 continue
-            size = memory.extent_bytes(tensor)
-            place = tensor.untyped_storage(), tensor.storage_offset() * tensor.itemsize, size
+            size = memory.extent_bytes(plain)
+            place = plain.untyped_storage(), plain.storage_offset() * plain.itemsize, size
             if (storage := given.get(place)) is None:
                 use = Use.MODEL if tensor.requires_grad else None
                 storage = given[place] = memory.zeros([size], torch.uint8, self._device, use)
-            real = memory.view_of(
-                storage.untyped_storage(), tensor.dtype, 0, tensor.shape, tensor.stride()
-            )
+            form = plain.dtype, 0, plain.shape, plain.stride()
+            real = wrapped_like(tensor, memory.view_of(storage.untyped_storage(), *form))
             if isinstance(tensor, torch.nn.Parameter):
                 real = torch.nn.Parameter(real, requires_grad=False)
             if (dtype := gradient_dtype(tensor)) is not tensor.dtype:
                 real.grad_dtype = dtype
-            vars(real.requires_grad_(tensor.requires_grad)).update(vars(tensor))
+            vars(real.requires_grad_(tensor.requires_grad)).update(vars(tensor) | vars(real))
             try:
                 torch.utils.swap_tensors(tensor, real)  # type: ignore[no-untyped-call]
             except RuntimeError as error:

@@ -26,6 +26,15 @@ def unwrapped(tensor: Any) -> torch.Tensor:
     return found
 
 
+def wrapped_like(tensor: Any, plain: torch.Tensor) -> torch.Tensor:
+    """Undoes `unwrapped(tensor)`, around other memory."""
+    if type(tensor) in PLAIN:
+        return plain
+    inner, context = {_attributes[type(tensor)]: plain}, tensor.__tensor_flatten__()[1]
+    found: torch.Tensor = tensor.__tensor_unflatten__(inner, context, plain.shape, plain.stride())
+    return found
+
+
 def drop_caches(tensor: Any) -> None:
     """After a write to the plain tensor within."""
     for name in _CACHES if type(tensor) not in PLAIN else ():
