@@ -57,7 +57,9 @@ def test_torchtitan(lab, ranks, layout):
     assert any(weights["layers.1.moe.expert_bias_E"])
 
 
-@pytest.mark.parametrize(("ranks", "options"), [(1, {}), (2, {}), (2, {"fsdp": True})], ids=str)
+@pytest.mark.parametrize(
+    ("ranks", "options"), [(1, {}), (2, {}), (2, {"fsdp": True}), (2, {"tensor": 2})], ids=str
+)
 def test_hugging_face(lab, ranks, options):
     assert_same(lab, ranks, "transformers", **options)
 

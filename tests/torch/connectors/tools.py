@@ -132,12 +132,14 @@ class HuggingFace:
         transformers.set_seed(0)
         with swarm.building() if swarm else torch.device("cpu"):
             self.model = llama()
+        if tensor := options.pop("tensor", 0):
+            self.model, options["save_only_model"] = _in_parallel(self.model, tensor), True
         if options.get("fsdp"):
             _allow_fsdp()
         arguments = {
             "max_steps": steps,
             "per_device_train_batch_size": 2,
-            "gradient_accumulation_steps": BATCH // 2 // dist.get_world_size(),
+            "gradient_accumulation_steps": BATCH // 2 * (tensor or 1) // dist.get_world_size(),
             "learning_rate": 5e-3,
             "warmup_steps": 2,
             "max_grad_norm": 0.8,
@@ -177,6 +179,18 @@ def _allow_fsdp():
             state.distributed_type, state.fsdp_plugin = DistributedType.FSDP, plugin
 
     AcceleratorState.__init__ = as_on_a_gpu
+
+
+def _in_parallel(model, ranks):
+    """Accelerate would refuse that on a CPU."""
+    from accelerate import Accelerator
+    from transformers.distributed import DistributedConfig
+
+    Accelerator.multi_device, folders = True, [f"pretrained-{os.getpid()}"]
+    dist.broadcast_object_list(folders)
+    model.save_pretrained(folders[0])
+    dist.barrier()
+    return model.from_pretrained(folders[0], distributed_config=DistributedConfig(tp_size=ranks))
 
 
 def llama():

@@ -24,7 +24,7 @@ require_names(
     {
         transformers.Trainer: "_inner_training_loop _init_training_state _prepare_for_training "
         "_maybe_log_save_evaluate _finalize_training _save_checkpoint _get_num_items_in_batch "
-        "_track_num_input_tokens _get_learning_rate _evaluate _prepare_inputs"
+        "_track_num_input_tokens _get_learning_rate _evaluate _prepare_inputs _get_train_sampler"
     },
 )
 
@@ -201,6 +201,9 @@ class Trainer(transformers.Trainer):
             "enable_jit_checkpoint. A Swarm saves on SIGTERM": args.enable_jit_checkpoint,
             f"the optimizer {args.optim}, which steps in the backward pass": (
                 "lomo" in args.optim or "layerwise" in args.optim
+            ),
+            "a _get_train_sampler of its own, since the group deals out the samples": (
+                type(self)._get_train_sampler is not transformers.Trainer._get_train_sampler
             ),
             f"train_sampling_strategy={args.train_sampling_strategy!r}": (
                 args.train_sampling_strategy not in ("random", "sequential")
