@@ -34,8 +34,9 @@ too much CUDA to write without a GPU.
 - **A join widened bfloat16 to float32 on the CPU,** which took 17 to 23 s for 7B and doubled the
   bytes. `copy_values` now changes a type only on the device, in both directions.
 - **`outer_device` with several ranks** moved 1,017 MB a sync, where the host moves 405, and put the
-  whole state on the first GPU. It is refused. A window on that GPU through CUDA IPC would have kept
-  it, for memory that few have.
+  whole state on the first GPU. It was first refused, but that broke programs which had followed the
+  manual, and it does save 27 GB of host memory. So it works, its parts pass through the ring, and the
+  manual gives its cost. A window on that GPU through CUDA IPC would remove that cost.
 
 ## The host's time between steps
 
@@ -52,17 +53,62 @@ The norm is [taken once](placements.md). Work that concerns only a rank's own st
 which nobody answers: the optimizer's step, clearing the gradients, winding the schedule, the
 sampler's state and the buffers. After those runs the merge became one too, and the ranks' reader got
 a lasting poll. Their gain was not timed on quiet cores. Five waits are left: the two calls, the norm,
-the copy and the batch. The aim of 1.1 times plain FSDP2's time is missed: the quiet runs gave about
-1.45. Six later runs with two ranks, on three cores of a busy host, gave 0.98 to 2.08, with a median of 1.18.
+the copy and the batch. That left the host's time at about 1.45 times plain FSDP2's, against an aim of 1.1.
+
+## The GPUs' idle time
+
+Two percent of a 400 ms step is 8 ms. But `commit` reads the norm, to skip a step that is not finite
+and to put its batch back, so the host cannot run ahead. The benchmark splits its time at the moments
+when a GPU would hold it up. What comes before the first number is read hides behind the backward
+pass, and 7.9 ms after the optimizer's launch hide behind that. The rest is idle time, and so are
+2.7 ms on the bus. Those two constants are from data sheets. The limit is the bus's time and a few
+launches, or about 1%.
+
+A profile showed where the rest went. Half was DTensor's dispatch of the fused AdamW, which builds a
+new description for each of 291 results. A sixth was checks and the norm, which came after the wait for the loss.
+
+- **Adam steps the ranks' own rows.** During a step, the lists that Adam gathers are replaced with
+  the local tensors, if all are placed alike. The state stays in DTensors, and the bits are the same.
+  Other optimizers, compiled steps and float8 wrappers go the old way.
+- **The norm is asked for before the loss is read,** with the checks of the gradients. That saves no
+  work, and only hides it.
+- **torchtitan's own clipping is left out.** It read the gradients twice and wrote them once for its
+  log alone, which is 3.4 ms of a GPU on paper. Its host time was not measured.
+
+These are three alternating runs with two ranks, on 32 quiet cores of an AMD EPYC, in milliseconds.
+Those with eight ranks ran into their limit of 60 s, both before and after.
+
+| | plain, streaming | times as long | idle | of a step |
+| --- | --- | --- | --- | --- |
+| before (d4a305bc) | 20, 32; 20, 26; 23, 36 | 1.59, 1.31, 1.54 | 31, 26, 34 | 6.4 to 8.5% |
+| now | 27, 25; 23, 20; 21, 21 | 0.91, 0.84, 1.01 | 18, 16, 16 | 3.9 to 4.5% |
+
+For each change's own gain, the variants took turns from step to step within one run. These are
+three such runs with two ranks, on three very busy cores, where plain FSDP2 took 30, 35 and 35 ms.
+
+| | the host's time | idle |
+| --- | --- | --- |
+| neither | 39, 44, 44 | 37, 39, 41 |
+| only Adam on the rows | 26, 32, 31 | 24, 29, 28 |
+| only the norm first | 40, 45, 45 | 34, 36, 38 |
+| both | 31, 34, 32 | 24, 23, 24 |
+| both, and Adam's lists kept from step to step (a trial) | 26, 29, 26 | 20, 22, 19 |
+| both, and the sync thread starts 15 ms later (a trial) | 24, 25, 25 | 18, 18, 18 |
+
+Neither trial was kept. The first skips Adam's own checks, and would be wrong after a reset of its
+state. The second delays every sync, and much of its gain is from sharing three cores. A trace on
+calmer cores gave them about 1.4 ms each.
 
 ## What stands in the way of 2%
 
-Two percent of a 400 ms step is 8 ms. But `commit` reads the norm, to skip a step that is not finite
-and to put its batch back. So the host cannot run ahead, and the GPU idles for all of the host's time
-but the optimizer's own kernels. PyTorch's fused AdamW takes about 40% of that time, under a profiler,
-to dispatch 291 DTensors.
+The host's aim is met, and the GPUs' is missed by half. That trace has 6.5 ms from the first read to
+the optimizer's launch, of which about 1.5 are arithmetic that a GPU's host would not do. It has 6 ms
+from the part's copy to the next batch, with three waits between the ranks. No single call in either
+takes over 1.1 ms, so both trials together would reach about 3%. The rest needs two changes that only
+a GPU can check:
 
-The first estimate added the host's extra time to the sync's, which gave 12%. That sum now gives about
-5% for eight ranks. If plain FSDP2 hides all of its host time behind the backward pass, the loss is
-nearer 12% now, and was 25%. The way on is to skip a bad step on the device, as fused optimizers can, and to read
-the norm a step later. That changes when `commit` knows whether a batch was used.
+- **Launch the optimizer before the norm is read.** Fused optimizers can clip and skip on the device.
+  That needs an all-reduce in `commit`, and hooks such as the experts' balancing would run in a skipped step.
+- **Copy a part without waiting.** Each rank's stream could end its copy by writing a flag in the
+  slot. The sync thread must then never wait for a stream that is stuck, and a model's buffers, which
+  are read in each `commit`, would have to go the same way.
