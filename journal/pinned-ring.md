@@ -64,8 +64,8 @@ pass, and 7.9 ms after the optimizer's launch hide behind that. The rest is idle
 2.7 ms on the bus. Those two constants are from data sheets. The limit is the bus's time and a few
 launches, or about 1%.
 
-A profile showed where the rest went. Half was DTensor's dispatch of the fused AdamW, which builds a
-new description for each of 291 results. A sixth was checks and the norm, which came after the wait for the loss.
+A profile showed where the rest went. A third was DTensor's dispatch of the fused AdamW, which builds a
+new description for each of 291 results. A tenth was checks and the norm, which came after the wait for the loss.
 
 - **Adam steps the ranks' own rows.** During a step, the lists that Adam gathers are replaced with
   the local tensors, if all are placed alike. The state stays in DTensors, and the bits are the same.

@@ -1,7 +1,7 @@
 """Lets Adam step a rank's own rows as plain tensors. See journal/pinned-ring.md.
 
-DTensor takes 10 ms to dispatch a 7B model's step. Plain PyTorch hides that behind the backward pass,
-but `commit` first waits for the gradient's norm, so the GPU would idle.
+DTensor takes 10 ms to dispatch a 7B model's step. Plain PyTorch hides that behind the backward
+pass, but `commit` first waits for the gradient's norm, so the GPU would idle.
 """
 
 from __future__ import annotations
