@@ -12,9 +12,11 @@ typedef struct {
 
 INLINE void sum_row(ExactRow *exact, Addition addition, size_t start, const int top) {
     Floats total[ROW_VALUES / LANES] = {0}, digits[ROW_VALUES / LANES];
+    bool may_keep = true; /* A zero of the total is no accident only if every term can have one. */
     for (const Addend *each = addition.addends; each < addition.addends + addition.count; each++) {
         const uint8_t *row = each->rows + start;
         const float scale = each->weight * scale_of(row);
+        may_keep &= row[1] >> 7 || !scale_of(row);
         __builtin_prefetch((const void *)((uintptr_t)row + 8 * LINE_BYTES));
         EACH_VECTOR(at) total[at / LANES] += scale * levels_of(row, at, top);
     }
@@ -24,14 +26,14 @@ INLINE void sum_row(ExactRow *exact, Addition addition, size_t start, const int 
         sizes = greater(sizes, (Ints)total[at / LANES] & MAGNITUDE);
         digits[at / LANES] = (Floats)((Words)total[at / LANES] & ~INFINITE);
     }
-    exact->scale.value = (Word){greatest(sizes)}.value * (2.0f / top);
+    exact->scale = scale_for(total, (Word){greatest(sizes)}, may_keep, top);
     /* The values' digits make each row and each sum of sums draw anew, wherever the row lies. */
     exact->draw = mixed(addition.seed + hash_row(digits));
 }
 
 /* A lone term keeps its codes and erases nothing, so a lone worker's run can be repeated exactly. */
-INLINE void round_row(uint8_t *row, const ExactRow *exact, bool is_lone, const int top) {
-    const int bits = bits_for(top), bytes = ROW_VALUES * bits / 8;
+INLINE void round_row(uint8_t *row, const ExactRow *exact, bool is_lone, const int form) {
+    const int top = top_of_row(form, exact->scale.bits), bits = bits_for(form), bytes = ROW_VALUES * bits / 8;
     const uint32_t scale = is_lone ? ROUNDED(exact->scale.bits) : exact->scale.bits + (exact->draw >> 48);
     Words packed[ROW_VALUES / LANES] = {0}, places;
     for (int lane = 0; lane < LANES; lane++) places[lane] = lane;

@@ -187,7 +187,7 @@ static bool require(bool condition, const char *rule) {
 }
 
 static bool take_part(Pass *pass, const Py_buffer *part, int width, int top, int halves) {
-    if (!require(width == 2 || width == 4, "a value has 2 or 4 bytes") || !require(is_top(top), "the top code is 3, 14 or 15") ||
+    if (!require(width == 2 || width == 4, "a value has 2 or 4 bytes") || !require(is_top(top), "the top code is 2, 3, 14 or 15") ||
         !require(part->len && part->len % (2 * width) == 0, "a part is some weights, and as many values of momentum"))
         return false;
     pass->part = part->buf, pass->values = part->len / (2 * width), pass->width = width, pass->halves = halves;

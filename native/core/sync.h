@@ -7,8 +7,11 @@
 /* A row of an offer is a bfloat16 scale and then the codes of so many values. */
 enum { ROW_VALUES = 64, SCALE_BYTES = 2 };
 
-/* A value is (code - top / 2) * scale, where the top code is 3, 14 or 15. Only 14 has a level for zero. */
-static inline bool is_top(int top) { return top == 3 || top == 14 || top == 15; }
+/* A value is (code - top / 2) * scale, where the top code is 2, 3, 14 or 15. The even ones have a level for zero.
+   Three levels cost too much for a whole model, so under the top code 2 only rows with a negative scale have them.
+   The others have the top code 3. See journal/bugs/two-bits-move-masked-weights.md. */
+static inline int top_of_row(int top, uint32_t scale) { return top == 2 ? 3 - (scale >> 31) : top; }
+static inline bool is_top(int top) { return top == 2 || top == 3 || top == 14 || top == 15; }
 static inline int bits_for(int top) { return top > 3 ? 4 : 2; }
 static inline size_t row_bytes(int top) { return SCALE_BYTES + ROW_VALUES * (size_t)bits_for(top) / 8; }
 

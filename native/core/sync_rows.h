@@ -70,7 +70,15 @@ INLINE float scale_of(const uint8_t *row) { return (Word){(uint32_t)row[0] << 16
 INLINE Floats levels_of(const uint8_t *row, int at, const int top) {
     const int bits = bits_for(top), bytes = ROW_VALUES * bits / 8, mask = (1 << bits) - 1;
     Words codes = load_bytes(row + SCALE_BYTES + at % bytes) >> at / bytes * bits & mask;
-    return __builtin_convertvector((Ints)codes, Floats) - top / 2.0f;
+    return __builtin_convertvector((Ints)codes, Floats) - top_of_row(top, (uint32_t)row[1] << 24) / 2.0f;
+}
+
+/* Before it is rounded. If the row `may_keep` a zero and has one, it takes the three levels. */
+INLINE Word scale_for(const Floats *values, Word largest, bool may_keep, const int top) {
+    Ints zeros = {0};
+    if (top == 2) EACH_VECTOR(at) zeros |= (values[at / LANES] == 0) & 1;
+    if (top == 2 && may_keep && largest.bits && largest.bits < INFINITE && greatest(zeros)) return (Word){.value = -largest.value};
+    return (Word){.value = largest.value * (float)(2.0 / top_of_row(top, 0))};
 }
 
 /* Gives the scale's bits as a float32's. */
@@ -81,7 +89,7 @@ INLINE uint32_t subtract_row(Offer offer, Floats *moved, const int synced_width,
         moved[at / LANES] = load(offer.synced, at, synced_width) - load(offer.live, at, live_width);
         sizes = greater(sizes, (Ints)moved[at / LANES] & MAGNITUDE);
     }
-    Word largest = {greatest(sizes)}, scale = {.value = largest.value * (float)(2.0 / top)};
+    Word largest = {greatest(sizes)}, scale = scale_for(moved, largest, true, top);
     return largest.bits > INFINITE ? QUIET_NAN : ROUNDED(scale.bits) & 0xffff0000;
 }
 
@@ -94,11 +102,11 @@ INLINE uint32_t hash_row(const Floats *moved) {
     return hash;
 }
 
-INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipped, const int top) {
-    const int bits = bits_for(top), bytes = ROW_VALUES * bits / 8, mask = (1 << bits) - 1;
+INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, bool flipped, const int form) {
+    const int top = top_of_row(form, scale.bits), bits = bits_for(form), bytes = ROW_VALUES * bits / 8, mask = (1 << bits) - 1;
     Words packed[ROW_VALUES / LANES] = {0};
-    const uint32_t inverted = scale.bits < INFINITE ? tie_mask(hash_row(moved) ^ (uint32_t)flipped << 31) : 0;
-    const Word divisor = {scale.bits | inverted << 31};
+    const uint32_t inverted = (scale.bits & MAGNITUDE) < INFINITE ? tie_mask(hash_row(moved) ^ (uint32_t)flipped << 31) : 0;
+    const Word divisor = {scale.bits ^ inverted << 31};
     EACH_VECTOR(at) {
         Floats level = moved[at / LANES] / divisor.value;
         level = (Floats)((Words)level & (Words)(level == level)) + (top + 1) / 2.0f;
@@ -122,7 +130,8 @@ INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_wi
             Word scale = scales[row % LAG];
             encode_row(offer.rows, moved[row % LAG], scale, offer.flipped, top);
             found.squares += (double)scale.value * scale.value;
-            found.largest_scale = found.largest_scale > scale.bits >> 16 ? found.largest_scale : scale.bits >> 16;
+            const uint32_t magnitude = (scale.bits & MAGNITUDE) >> 16;
+            found.largest_scale = found.largest_scale > magnitude ? found.largest_scale : magnitude;
             offer.rows += row_bytes(top);
         }
         if (row < rows) {
@@ -162,7 +171,7 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
             if (!shifts) continue;
             Floats offered = levels_of(step.own, at, top) * own_scale;
             Floats level = (Floats)((Words)(old * JUST_UNDER) & INFINITE) * epsilon;
-            offered = (Floats)((Words)offered & ~(Words)((Floats)((Words)offered & MAGNITUDE) + own_scale * REACH < level));
+            offered = (Floats)((Words)offered & ~(Words)((Floats)((Words)offered & MAGNITUDE) + __builtin_fabsf(own_scale) * REACH < level));
             Floats shift = (Floats)new - (old - (masks ? masked(offered, masks->own, at) : offered));
             if (aligned) store_past_cache(step.shift + 4 * at, shift);
             else store(step.shift, at, (Words)shift, 4);
@@ -174,7 +183,8 @@ INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int widt
 }
 
 /* These calls have constant arguments, so that each combination gets a loop of its own. */
-#define FOR_TOP(top, call, ...) ((top) == 14 ? call(__VA_ARGS__, 14) : (top) == 15 ? call(__VA_ARGS__, 15) : call(__VA_ARGS__, 3))
+#define FOR_TOP(top, call, ...) \
+    ((top) == 14 ? call(__VA_ARGS__, 14) : (top) == 2 ? call(__VA_ARGS__, 2) : (top) == 15 ? call(__VA_ARGS__, 15) : call(__VA_ARGS__, 3))
 
 static TARGET void offer(Offer offer, size_t rows, Size *size) {
     if (offer.synced_width == 2 && offer.live_width == 2) FOR_TOP(offer.top, offer_rows, offer, rows, size, 2, 2);

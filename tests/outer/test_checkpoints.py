@@ -30,6 +30,7 @@ def ties_go_up(monkeypatch):
     Nor are the levels of its rows, of which none was zero then.
     """
     monkeypatch.setitem(quantized.FOR_BITS, 4, "quantized4")
+    monkeypatch.setitem(quantized.FOR_BITS, 2, "quantized2")
     offer = Passes.offer
 
     def as_then(self, part, live, rows, width, _flipped):

@@ -15,6 +15,7 @@ from swarmfill.torch.memory import array_of as plain
 from swarmfill.torch.schemes.dither import dithered
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
+from swarmfill.updates.quantized import decode, row_form
 from tests.torch.conftest import one_thread  # noqa: F401
 
 pytestmark = pytest.mark.parametrize("variant", VARIANTS)
@@ -111,11 +112,9 @@ def test_a_value_that_cannot_have_moved_takes_no_error_back(variant, precision, 
     case.offer()
     own = Own(case.rows, [], np.empty(case.count, np.float32), epsilons.numpy())
     case.step(case.rows, 1.0, 0, own=own)
-    if bits == 4:  # With a level for zero, such a value has no error to begin with.
-        assert (still := case.live == old).any() and torch.equal(base[still], old[still])
-        assert torch.equal(base, offered)
-    else:
-        assert (kept := base == old).any() and torch.equal(case.live[kept], old[kept])
+    # With a level for zero, such a value has no error to begin with.
+    assert (still := case.live == old).any() and torch.equal(base[still], old[still])
+    assert torch.equal(base, offered)
     assert_same(torch.from_numpy(own.shift), rule.shift(case.part[0], base))
 
 
@@ -215,3 +214,19 @@ def test_buffers_that_do_not_fit_are_refused_before_anything_is_written(variant)
     with pytest.raises(ValueError, match="shift"):
         _native.sync_step(*step[:12])
     assert (part == 1).all() and (rows == 1).all() and (live == 1).all()
+
+
+def test_at_two_bits_a_sum_keeps_the_zeros_of_all_its_terms_and_has_no_bias(variant):
+    quantizer, dice = rule.Rule(2, 1.0, 0.0).quantizer, torch.Generator().manual_seed(0)
+    mask = torch.rand(4 * 64, generator=dice) < 0.8
+    mask[-64:] = True  # This row keeps its four levels.
+    offers = [quantizer.encode(torch.randn(4 * 64, generator=dice) * mask) for _ in range(3)]
+    terms = [(each.numpy(), weight) for each, weight in zip(offers, (1.0, 0.1, 3.0), strict=True)]
+    exact = sum(quantizer.decode(torch.from_numpy(rows)) * weight for rows, weight in terms)
+    sums = []
+    for step in range(4000):
+        _native.add_up(total := np.empty_like(terms[0][0]), terms, row_form(2), step, variant)
+        sums.append(decode(total.tobytes(), quantizer.reduction))
+    assert torch.equal(quantizer.decode(torch.from_numpy(total)), torch.from_numpy(sums[-1]))
+    assert not np.array(sums)[:, ~mask].any() and np.all(np.array(sums)[:, -64:])
+    assert np.abs(np.mean(sums, 0) - exact.numpy()).max() < 0.04 * exact.abs().max()

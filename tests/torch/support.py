@@ -10,7 +10,7 @@ from torch import nn
 from swarmfill import _native
 from swarmfill.state.restoring import Saved
 from swarmfill.torch import Replica
-from swarmfill.updates.quantized import top_code
+from swarmfill.updates.quantized import row_form
 from swarmfill.updates.results import Update
 
 
@@ -52,7 +52,7 @@ def sum_of_rows(offers, weights, step=0):
     """As the owner of a stripe makes it."""
     terms = [(np.asarray(each), weight) for each, weight in zip(offers, weights, strict=True)]
     total = np.empty_like(terms[0][0])
-    _native.add_up(total, terms, top_code(total.shape[1] // 8), step)
+    _native.add_up(total, terms, row_form(total.shape[1] // 8), step)
     return torch.from_numpy(total)
 
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from swarmfill import _native
 from swarmfill.bulk import blocks
-from swarmfill.updates.quantized import top_code
+from swarmfill.updates.quantized import row_form
 
 BLOCK_VALUES = 64
 """So many values share a scale, and make one row of an offer."""
@@ -68,11 +68,11 @@ class Passes(NamedTuple):
         is infinite if the offer could spoil the group's weights.
         """
         head = *self._for(part), part.data, part.itemsize
-        return _native.sync_offer(*head, live.data, rows.data, top_code(bits), flipped)
+        return _native.sync_offer(*head, live.data, rows.data, row_form(bits), flipped)
 
     def step(self, part: Values, step: Step, own: Own | None = None) -> tuple[bytes, bytes]:
         """Gives the hashes of the part's blocks as they were read, and as they were written."""
-        head = *self._for(part), part.data, part.itemsize, step.total, top_code(step.bits)
+        head = *self._for(part), part.data, part.itemsize, step.total, row_form(step.bits)
         settings = 1 / step.weight, step.momentum, step.rate, step.turn, _edges(step.still)
         if own is None:
             return _native.sync_step(*head, *settings)

@@ -102,8 +102,9 @@ class OuterState:
     def clip(self, rows: Rows, limit: float) -> None:
         """Lowers an offer's largest scales, so that their norm is at most `limit`."""
         scales = rows[: self._part_rows, :SCALE_BYTES].view(np.uint16)[:, 0]
-        most = np.float32(ceiling((scales.astype(np.uint32) << 16).view(np.float32), limit))
-        np.minimum(scales, np.uint16(most.view(np.uint32) >> 16), out=scales)
+        sizes = scales & 0x7FFF  # The sign says which levels the row has.
+        most = np.float32(ceiling((sizes.astype(np.uint32) << 16).view(np.float32), limit))
+        scales -= sizes - np.minimum(sizes, np.uint16(most.view(np.uint32) >> 16))
 
     @property
     def offer_bytes(self) -> int:

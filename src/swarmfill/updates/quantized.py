@@ -6,15 +6,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.group.allreduce import peaks
-from swarmfill.group.events import TOP_CODES, Reduction
+from swarmfill.group.events import ROW_FORMS, TOP_CODES, Reduction
 
-FOR_BITS: dict[int, Reduction] = {4: "quantized4z", 2: "quantized2"}
-"""What the adapters send. At 2 bits a level for zero would leave only two others, and cost 7% of
-the loss: journal/bugs/two-bits-move-masked-weights.md."""
+FOR_BITS: dict[int, Reduction] = {4: "quantized4z", 2: "quantized2z"}
+"""What the adapters send. Both keep a zero exact."""
 
 
 def top_code(bits: int) -> int:
     return TOP_CODES[FOR_BITS[bits]]
+
+
+def row_form(bits: int) -> int:
+    return ROW_FORMS[FOR_BITS[bits]]
 
 
 def decode(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.float32]:
@@ -23,7 +26,9 @@ def decode(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.floa
     bits = top.bit_length()
     mask = (1 << bits) - 1
     codes = np.hstack([rows[:, peaks.SCALE_BYTES :] >> shift & mask for shift in range(0, 8, bits)])
-    values: NDArray[np.float32] = (codes - np.float32(top / 2)) * peaks.scales(rows)
+    scales = peaks.scales(rows)
+    middles = np.where(np.signbit(scales), ROW_FORMS[reduction], top).astype(np.float32) / 2
+    values: NDArray[np.float32] = (codes - middles) * scales
     return values.reshape(-1)
 
 

@@ -85,7 +85,8 @@ def quantizing(model, optimizer, streams, parts, bits=2):
 
 @pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_masked_weights_stay_as_they_are_in_a_group(configs, streams, dtype):
+@pytest.mark.parametrize("width", [2, 4])
+def test_masked_weights_stay_as_they_are_in_a_group(configs, streams, dtype, width):
     chance = torch.Generator().manual_seed(0)
     mask, start = torch.rand(1000, generator=chance) < 0.5, torch.arange(1000.0) % 2 / 64
 
@@ -100,7 +101,9 @@ def test_masked_weights_stay_as_they_are_in_a_group(configs, streams, dtype):
         [nn.ParameterList([start.to(dtype, copy=True)]) for _ in "ab"],
         threading.Event(),
     )
-    replicas = [quantizing(m, torch.optim.SGD(m.parameters(), 0.01), streams, 1, 4) for m in models]
+    replicas = [
+        quantizing(m, torch.optim.SGD(m.parameters(), 0.01), streams, 1, width) for m in models
+    ]
     assert len(together(configs, replicas, train)) == 2
     for model, replica in zip(models, replicas, strict=True):
         for weights in (model[0].float(), (replica.synced()["0"] if streams else model[0]).float()):

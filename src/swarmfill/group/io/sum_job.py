@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from swarmfill import _native
 from swarmfill.group.allreduce.depot import Intake, Stock
 from swarmfill.group.allreduce.stripes import Circuit
-from swarmfill.group.events import TOP_CODES
+from swarmfill.group.events import ROW_FORMS
 from swarmfill.group.exchange import Exchange, Term
 from swarmfill.group.io.step_streams import landed_in, open_sink
 from swarmfill.group.io.wiring import Wiring
@@ -135,7 +135,7 @@ class SumJob:
         """Returns the terms."""
         fed = (self._terms_of[stripe, name] for name in self.exchange.duties[stripe].feeders)
         if terms := [*filter(None, (self.intake.own_term(stripe), *fed))]:
-            _native.add_up(out, terms, TOP_CODES[self.exchange.reduction], self._turn)
+            _native.add_up(out, terms, ROW_FORMS[self.exchange.reduction], self._turn)
         else:
             out[:] = bytes(len(out))
         return terms

@@ -22,7 +22,8 @@ _TIE_FACTOR = 0x61C88647
 class Quantizer:
     """The levels are one scale apart, symmetric about zero, and reach a block's largest value.
 
-    At 4 bits there are fifteen, so a value that is zero stays zero. At 2 bits there are four.
+    A value that is zero stays zero. At 4 bits there are fifteen levels. At 2 bits there are four,
+    or three in a block that holds a zero, which a negative scale marks.
     """
 
     def __init__(self, bits: int) -> None:
@@ -31,6 +32,7 @@ class Quantizer:
         self.bits = int(bits)
         self.reduction = quantized.FOR_BITS[self.bits]
         self._top, self._mask = quantized.top_code(self.bits), (1 << self.bits) - 1
+        self._marks_rows = quantized.row_form(self.bits) != self._top
         self._shifts = range(0, 8, self.bits)
         self.row_bytes = row_bytes(self.bits)
 
@@ -40,15 +42,20 @@ class Quantizer:
             values = torch.nn.functional.pad(values, (0, short))
         blocks = values.view(-1, BLOCK_VALUES)
         rows = blocks.new_empty((len(blocks), self.row_bytes), dtype=torch.uint8)
-        scale = scales(rows).copy_(blocks.abs().amax(1, keepdim=True).mul_(2 / self._top)).float()
+        largest = blocks.abs().amax(1, keepdim=True)
+        top, scale = torch.full_like(largest, self._top), largest * (2 / self._top)
+        if self._marks_rows:
+            keeps_zero = (blocks == 0).any(1, keepdim=True) & (largest > 0) & largest.isfinite()
+            top, scale = top - keeps_zero.float(), torch.where(keeps_zero, -largest, scale)
+        scale = scales(rows).copy_(scale).float()
         inverted = (_ties_go_down(blocks) ^ flipped) & scale.isfinite()
         divisor = torch.where(inverted, -scale, scale)
-        levels = torch.div(blocks, divisor).nan_to_num_().add_((self._top + 1) / 2)
-        codes = levels.clamp_(0, self._top).to(torch.uint8)
+        levels = torch.div(blocks, divisor).nan_to_num_().add_((top + 1) / 2)
+        codes = torch.minimum(levels.clamp_(min=0), top, out=levels).to(torch.uint8)
         packed, *others = codes.chunk(len(self._shifts), 1)
         for lane, shift in zip(others, self._shifts[1:], strict=True):
             packed = packed.add(lane, alpha=1 << shift)
-        tops = 0xFF // self._mask * self._top
+        tops = 0xFF // self._mask * top.to(torch.uint8)
         rows[:, SCALE_BYTES:] = torch.where(inverted, tops - packed, packed)
         return rows
 
@@ -56,7 +63,9 @@ class Quantizer:
         """Flat float32 values times `share`, in whole blocks."""
         packed = rows[:, SCALE_BYTES:].contiguous()
         codes = torch.cat([(packed >> shift) & self._mask for shift in self._shifts], 1)
-        return codes.float().sub_(self._top / 2).mul_(scales(rows).float().mul_(share)).view(-1)
+        scale = scales(rows).float()
+        middle = (self._top - scale.signbit().float()) / 2 if self._marks_rows else self._top / 2
+        return codes.float().sub_(middle).mul_(scale.mul_(share)).view(-1)
 
     def rows_of(self, payload: bytes | memoryview, count: int) -> torch.Tensor:
         """Returns an update as `count` rows, or raises `ProtocolError` if it has another size."""
@@ -70,7 +79,7 @@ class Quantizer:
 def _ties_go_down(blocks: torch.Tensor) -> torch.Tensor:
     """A column that says which way each block rounds a value midway between two levels.
 
-    At 2 bits zero is such a value, so a fixed direction would make untrained weights drift. The
+    A fixed direction would make weights drift whose moves are often such values. The
     direction is one bit of a hash of the block, as in native/core/sync.h.
     """
     odd = torch.arange(1, 2 * BLOCK_VALUES, 2, dtype=torch.int32, device=blocks.device)

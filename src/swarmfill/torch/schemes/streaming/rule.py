@@ -60,7 +60,7 @@ class Rule:
             start, piece = synced[values].float(), base[values]
             offer[at] = quantizer.encode(torch.sub(start, piece, out=piece), flipped)
             torch.sub(start, quantizer.decode(offer[at])[: len(piece)], out=piece)
-        return offer if bool((scales(offer) < _LARGEST_SCALE).all()) else None
+        return offer if bool((scales(offer).abs() < _LARGEST_SCALE).all()) else None
 
     def apply(
         self,
@@ -103,7 +103,7 @@ def keep_unmoved(
         old, piece = synced[values].float(), base[values]
         scale, epsilon = (
             each[rows].float().repeat_interleave(BLOCK_VALUES)[: len(old)]
-            for each in (scales(offer), epsilons)
+            for each in (scales(offer).abs(), epsilons)
         )
         power = (old * _JUST_UNDER).view(torch.int32).bitwise_and_(_EXPONENT).view(torch.float32)
         piece.copy_(torch.where((old - piece).abs() + scale * _REACH < power * epsilon, old, piece))
