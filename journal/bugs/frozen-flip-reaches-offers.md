@@ -1,6 +1,6 @@
 # Under streaming, a flip in frozen weights reaches offers until it is found
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** the model that wrote [the rule for changes](../one-rule-for-changes.md), and reproduced by another.
 
@@ -17,6 +17,19 @@ Subject: States. Rank 2. Open.
 
 **Tried.** Each `commit` hashed all the frozen weights before its inner step. The test below then passes. But the median `commit` of that model went from 2 ms to 15 and 21 ms in two runs, on four cores. In proportion, 13.5 GB would add 0.3 to 0.5 s to a step of 0.4 s. To hash only before each offer saves nothing, since by default a part syncs at every step. And with several ranks the hash reads the leading rank's copy in host memory, so by a reading of the code it never sees a flip in the rows on the GPUs.
 
-**What might work.** Each rank could hash its own rows on its GPU, which should take a few percent of a step. That has not been measured.
+That attempt read the wrong copy with the slower function, and was timed on a model that did not compute with its base.
 
-**Test.** `tests/known/test_adapter.py::test_no_offer_comes_from_a_flipped_frozen_weight`
+**Fix.** At each commit, every rank adds up the bits of its own frozen rows where they lie. A changed sum sends the worker to its seals before it takes the step, and they tell a flip from the program's write, as before. If the seals hold and one rank's rows differ, those lie in memory of their own, such as a GPU's. The worker then stops, since nothing else would ever find that.
+
+**Cost.** A forward and a backward pass each read the base at least once, and this reads it once more. A model with 537 MB of frozen weights took steps of 512 tokens on three busy cores, in three alternating runs:
+
+| | forward and backward | median commit |
+| --- | --- | --- |
+| before | 2.6, 3.1, 3.2 s | 17, 27, 21 ms |
+| now | 2.8, 3.4, 3.2 s | 49, 74, 82 ms |
+
+That is 1 to 2% of a step. On a GPU that reads 3 TB/s, 13.5 GB would take 4.5 ms, divided among the ranks. That has not been measured. A model with no frozen Parameter pays nothing.
+
+**What is left.** With several ranks the first sums are taken at the first commit, so a flip in a GPU's rows during a worker's very first step is not found. Constant buffers, which are small, are still hashed in turn.
+
+**Tests.** The last two of `tests/outer/test_frozen_flips.py`.

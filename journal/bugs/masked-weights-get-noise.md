@@ -23,6 +23,6 @@ They are for two seeds, with eight replicas in four regions, 1,000 steps of 64 s
 The passes take the same time as before, as far as a busy host shows: 35 to 40 ms against 30 to 39 for a 7B part's offer, 58 to 68 against 67 to 77 for its step, and 81 to 110 against 103 to 116 for a sum of two.
 Each form has loops of its own. With the top code as a variable, the step was slower in two of three such pairs, by a quarter or more.
 
-At 2 bits the level costs too much, so [that remains](two-bits-move-masked-weights.md).
+At 2 bits the level costs too much for every row, so [only the rows that hold a zero have it](two-bits-move-masked-weights.md).
 
 **Test.** `tests/torch/schemes/test_outer.py::test_masked_weights_stay_as_they_are_in_a_group`

@@ -1,6 +1,6 @@
 # At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** a reading of the project's own record, by a model.
 
@@ -10,15 +10,20 @@ Subject: Training. Rank 2. Open.
 
 **Tried.** A level for zero leaves only two others. It kept masked values at exactly 0, and raised the held-out loss from 1.979 and 1.993 to 2.109 and 2.121. That entry has the method.
 
-**Left to try.** The sign of a row's scale is unused, and could say that this row has a level for zero. Only rows with a zero would then pay. A one-layer transformer was trained on text for eight rounds of 25 steps, with the 2-bit errors carried over. Of its 1,140 rows that had moved, so many held an unmoved value in the last round:
+**Fix.** Both schemes now use the reduction `"quantized2z"`. A row that holds an exact zero has three levels, and a negative scale says so. Every other row keeps its four. A sum takes the three levels where it has a zero and each of its terms had them.
+`"quantized2"` stays as it was, since its scales may be negative already.
 
-| weights | rate | any unmoved value | an unmoved value that is itself zero |
+**Cost.** These held-out losses are of `benchmarks/curves`, with the settings of that entry and two seeds. A model of float32 weights almost never has an unmoved value. One of bfloat16 weights has one in about 85% of its rows.
+
+| live weights | rate | four levels | with the zero rows |
 | --- | --- | --- | --- |
-| float32 | 0.001 | 0.1% | none |
-| bfloat16 | 0.001 | 85% | none |
-| bfloat16 | 0.0001 | 88% | none |
+| float32 | 0.012 | 1.954, 1.988 | 1.973, 1.972 |
+| float32 | 0.001 | 2.090, 2.094 | 2.092, 2.108 |
+| bfloat16 | 0.012 | 1.998, 1.993 | 2.021, 2.008 |
+| bfloat16 | 0.001 | 2.183, 2.180 | 2.218, 2.224 |
 
-So that rule is free for float32 weights, and would cost bfloat16 ones nearly all of the 7%. For those, only a row with a weight that is zero and unmoved should take the level. That covers pruning, but no mask that holds other values.
-It has not been built. It needs a new reduction, in the native offer, sum and step and in their twins for the GPU.
+So float32 weights pay nothing that two seeds can show, and bfloat16 ones pay 1 to 2%, where 7% had been feared. The passes' times at 2 bits were not measured.
 
-**Test.** `tests/known/test_training.py::test_at_two_bits_a_weight_that_a_mask_holds_still_does_not_move`
+**Not built.** A narrower rule, for zeros that are themselves unmoved, would spare bfloat16 weights that cost, but would let a mask over other values move. The levels −1, 0, 1 and 2 would use the fourth code. But a sum that is rounded to them at random can exceed all of its terms, and the leader's check for impossible sums rests on that bound.
+
+**Tests.** `tests/torch/schemes/test_outer.py::test_masked_weights_stay_as_they_are_in_a_group`, and the last test of `tests/outer/test_passes.py`.

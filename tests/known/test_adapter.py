@@ -8,7 +8,7 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, Sampler
-from swarmfill.torch import Replica, StreamingDiLoCo
+from swarmfill.torch import Replica
 from tests.torch import optimizers
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import lab as lab
@@ -86,19 +86,3 @@ def ends_well(program):
 @known("private-symbols-of-pytorch")
 def test_the_adapter_runs_on_a_pytorch_without_its_private_symbols():
     assert ends_well(WITHOUT_SYMBOLS)
-
-
-@known("frozen-flip-reaches-offers")
-def test_no_offer_comes_from_a_flipped_frozen_weight(configs):
-    model = torch.nn.Linear(1, 1, bias=False)
-    model.base = torch.nn.Parameter(torch.zeros(64, 64), requires_grad=False)
-    torch.nn.init.ones_(model.weight)
-    optimizer = torch.optim.SGD([model.weight], 0.1)
-    replica = StreamingDiLoCo(model, optimizer, inner_steps=1)
-    with pytest.raises(NotReproducible), replica.found(configs[0]) as worker:
-        while True:
-            if worker.step >= 5:
-                model.base.data[0, 0] = 2.0  # One bit.
-            (model.weight * model.base.sum()).sum().backward()
-            worker.commit()
-    assert replica.synced(stale=True)["weight"].item() == 1

@@ -6,8 +6,12 @@ from pathlib import Path
 import pytest
 import safetensors.torch
 import torch
+import torch.distributed as dist
+from torch.distributed.fsdp import fully_shard
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint
+from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch.state.sharding import local
 from tests.outer.flipping import LARGE, PARTS, Model, Trainer
 from tests.outer.workers import finish, keep_files_here, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
@@ -86,3 +90,51 @@ def test_any_other_copy_repairs_it_and_a_lone_worker_stops(lab, ends, kept):  # 
     assert [lab.results(each)[0] for each in workers] == ends
     files = map(safetensors.torch.load_file, rescue_files(lab.folder))
     assert sorted(each["model.frozen"][7] for each in files) == kept
+
+
+def test_no_offer_comes_from_a_flipped_frozen_weight(lab):  # noqa: F811
+    model = torch.nn.Linear(1, 1, bias=False)
+    model.base = torch.nn.Parameter(torch.zeros(64, 64), requires_grad=False)
+    torch.nn.init.ones_(model.weight)
+    optimizer = torch.optim.SGD([model.weight], 0.1)
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=1)
+    with pytest.raises(NotReproducible), replica.found(lab.config("a")) as worker:
+        while True:
+            if worker.step >= 5:
+                model.base.data[0, 0] = 2.0  # One bit.
+            (model.weight * model.base.sum()).sum().backward()
+            worker.commit()
+    assert replica.synced(stale=True)["weight"].item() == 1
+
+
+def adapting(config, size, flips, wrap=None):
+    """The adapter's gradient is zero unless the base has changed. Says how the worker ended."""
+    keep_files_here()
+    model = torch.nn.Linear(1, 8, bias=False)
+    torch.nn.init.ones_(model.weight)
+    model.base = torch.nn.Parameter(torch.zeros(64, 64), requires_grad=False)
+    if wrap:
+        fully_shard(model, mesh=dist.init_device_mesh("cpu", (dist.get_world_size(),)))
+    replica = StreamingDiLoCo(model, torch.optim.SGD([model.weight], 0.1), inner_steps=1)
+    worker = replica.join(config) if config.neighbors else replica.found(config, size=size)
+    if wrap == "apart":  # As rows on a GPU are from the whole.
+        model.base._local_tensor.data = model.base._local_tensor.clone()
+    flips &= dist.get_rank() == dist.get_world_size() - 1
+    with contextlib.suppress(NotReproducible), worker:
+        while worker.step < 40:
+            if flips and worker.step >= 5:
+                flips, local(model.base.detach())[0, 0] = False, 2.0
+            model.weight.grad = torch.zeros_like(model.weight)
+            local(model.weight.grad).add_(local(model.base.detach()).sum())
+            worker.commit()
+        return bool((local(replica.synced()["weight"]) == 1).all())
+    return "stopped"
+
+
+@pytest.mark.parametrize(
+    ("ranks", "wrap", "end"), [(1, None, True), (2, "shared", True), (2, "apart", "stopped")]
+)
+def test_no_step_from_it_reaches_the_group(lab, ranks, wrap, end):  # noqa: F811
+    sound = lab.start(1, adapting, lab.config("a"), 2, False)
+    flipped = lab.start(ranks, adapting, lab.config("b", "a"), 2, True, wrap)
+    assert (lab.results(sound), lab.results(flipped)) == ([True], [end] * ranks)

@@ -23,10 +23,16 @@ class Checksum:
     @property
     def values(self) -> set[int]:
         """Each tensor's, but for those of zeros, which tell no model from another."""
-        return set(map(int, self._sums)) - {0}
+        return set(self.numbers()) - {0}
+
+    def numbers(self) -> list[int]:
+        """Each tensor's, in one transfer from the device."""
+        if not self._sums:
+            return []
+        return torch.stack([each.to(self._sums[0].device) for each in self._sums]).tolist()
 
     def matches(self, other: Checksum) -> bool:
-        return list(map(int, self._sums)) == list(map(int, other._sums))
+        return self.numbers() == other.numbers()
 
 
 def _sum_of_bits(rows: torch.Tensor) -> torch.Tensor:

@@ -54,6 +54,7 @@ from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
+from swarmfill.torch.schemes.streaming.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.torch.schemes.streaming.recut import Recut, trained_settings
 from swarmfill.torch.schemes.streaming.rule import Rule
@@ -181,6 +182,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         frozen.aliases = weights.aliases | self._inner.twins
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in moved}
         frozen.replicated |= averaged.copies
+        self._frozen_rows = FrozenRows(weights, {*moved, *averaged.live}, team)
         self.state = LocalState(
             frozen,
             {"outer": self._synced, **samplers},
@@ -368,6 +370,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
         thread, self._life, self._late = None, forks.Owner("synced weights"), {}
+        self._frozen_rows.begin()
         try:
             with super().training(), self._checking_copied():
                 thread, self._fell_short = self._sync_thread, False
@@ -400,6 +403,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             if has_any := bool(self._copied):
                 self._synced.check(self._copied.pop())
             return has_any
+
+    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        assert self._sync_thread
+        self._sync_thread.await_repair()
+        self._frozen_rows.check(self._synced.seals)
+        return super().commit(core, loss, weight)
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
@@ -518,6 +527,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _take_load(self) -> None:
         self._recount()
         super()._take_load()
+        self._frozen_rows.loaded()
 
     def _place(self, step: int) -> Place:
         samples, first = self._reported
