@@ -27,8 +27,8 @@ def decode(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.floa
     mask = (1 << bits) - 1
     codes = np.hstack([rows[:, peaks.SCALE_BYTES :] >> shift & mask for shift in range(0, 8, bits)])
     scales = peaks.scales(rows)
-    middles = np.where(np.signbit(scales), ROW_FORMS[reduction], top).astype(np.float32) / 2
-    values: NDArray[np.float32] = (codes - middles) * scales
+    middles = np.where(np.signbit(scales), ROW_FORMS[reduction] / 2, top / 2).astype(np.float32)
+    values: NDArray[np.float32] = np.subtract(codes, middles, dtype=np.float32) * scales
     return values.reshape(-1)
 
 
