@@ -256,7 +256,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
-| 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Open |
+| 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
@@ -762,7 +762,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [An outage costs sound samples, if `collate_fn` drops unreadable ones and needs at least two](dropping-collate-that-needs-two-hides-an-outage.md) | Fixed |
 | 2 | [An outage of one server, or behind a slow cache, cost sound samples](small-or-slow-outage-skips-data.md) | Fixed |
 | 2 | [An outer setting that was taken out of the program stayed in force](removed-outer-setting-stays.md) | Fixed |
-| 2 | [At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise](two-bits-move-masked-weights.md) | Open |
+| 2 | [At 2 bits, a weight that a mask holds still gets its neighbors' rounding noise](two-bits-move-masked-weights.md) | Fixed |
 | 2 | [Beside large masks, streaming gave and saved buffers as they were at the start](masks-starve-the-other-buffers.md) | Fixed |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
 | 2 | [Concatenated notes blamed only the last sample](joined-notes-overwrite-each-other.md) | Fixed |
