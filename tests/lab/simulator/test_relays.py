@@ -7,6 +7,7 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.leader.eviction import Inquiry
+from swarmfill.group.leader.owners import Owners
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import assert_needs_its_rule, group, take_steps, view
 
@@ -52,6 +53,18 @@ def test_all_count_again_after_a_death(who):
         world.timeline.run(20)
         assert counted(world) == world.workers.keys() - {dead}
         assert not any(each.all_waits() for each in world.live())
+
+
+def test_the_regions_that_a_relay_needs_keep_an_owner():
+    def story():
+        with two_cuts() as world:
+            (region,) = view(world).relays
+            office = world.workers[view(world).proposer].node.replica.office
+            office._remedies._owners.unseat(world.workers.keys() - {*view(world).trees[region]})
+            world.timeline.run(5)
+            assert counted(world) == world.workers.keys()
+
+    assert_needs_its_rule(story, Owners, "keep_one", lambda *_: None)
 
 
 @pytest.mark.parametrize("striped", [False, True])

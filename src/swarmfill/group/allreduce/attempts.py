@@ -121,7 +121,7 @@ class Attempts:
         if not self.exchange or self._holds_another or self._is_overtaken():
             return False
         patience = _PATIENCE if self.exchange.plan.offer_bytes else 1
-        tail_s = patience * _TAIL_S + (2 * self._link_s or math.inf)
+        tail_s = patience * _TAIL_S + 2 * (self._link_s or _period_s(self.exchange.plan))
         tail_at = max(self._offered_at, self._started_at) + tail_s
         until = min(self._moved_at + patience * _STILL_S, tail_at)
         return bool(headway.summed) or context.clock.now < until + context.clock.allowance_s
@@ -245,3 +245,8 @@ class Attempts:
 
     def _is_newer(self, plan: StripePlan) -> bool:
         return plan.round == self._round and (not self.plan or plan.attempt > self.plan.attempt)
+
+
+def _period_s(plan: StripePlan) -> float:
+    """A link that has not been timed keeps pace. Later slots move on it whatever this one lacks."""
+    return plan.length / plan.needed_rate if plan.needed_rate else math.inf

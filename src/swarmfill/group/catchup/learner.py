@@ -33,6 +33,8 @@ _FETCHING_S = 30.0
 _SUPPLIERS, _CROWDS_SUPPLIERS = 8, 2
 _SETTLING_S = 2.0
 """One that is still a learner so long after its pull is a standby, and in no hurry."""
+_ROOMY = 3
+"""Times the needed rate."""
 _STRUGGLING_S = 1.5
 """So far behind, it takes twice as many suppliers."""
 
@@ -304,12 +306,17 @@ class Follower:
 
     def _fetch_missed(self, view: View, ahead: list[Peer]) -> None:
         """A member takes the totals that its stripes have not brought from many, since no one
-        link may have room for them. The owners may still hold those of the later steps."""
+        link may have room for them. The owners may still send those of the later steps, so a link
+        that has no room for both takes one at a time."""
         last = max((peer.state for peer in ahead), key=lambda state: state.step)
         self._view, self._fetching_until = view, self._context.clock.now + _FETCHING_S
         self._width = _SUPPLIERS if last.step <= view.step + 1 else 2 * _SUPPLIERS
         is_queued = is_kept(last.step - view.step, last.made_bytes - view.made_bytes)
-        self._fetch(view, most=1 if is_queued else None)
+        self._fetch(view, most=1 if is_queued and self._is_tight() else None)
+
+    def _is_tight(self) -> bool:
+        rate, last = self._context.link_times.sent_rate, self._context.last_plan
+        return last is not None and 0 < rate < _ROOMY * last[0].needed_rate
 
     def _fetch(self, view: View, most: int | None = None) -> None:
         """It works on the `most` oldest updates at once."""

@@ -60,6 +60,15 @@ class Owners:
         self._unseated_at += [self._context.clock.now] * bool(names)
         self._ban(names)
 
+    def keep_one(self, regions: Iterable[str]) -> None:
+        """No sum gets through without an owner in each of these, however unfit."""
+        view = self._context.view
+        for region in regions:
+            names = [name for name in view.trees.get(region, ()) if name in view.ranked]
+            if all(name in self.unfit or name in view.resting for name in names):
+                for name in names:
+                    self.unfit.pop(name, None)
+
     def _ban(self, names: Iterable[str]) -> None:
         for name in names:
             for_s = _UNFIT_S * 2 ** min(self._bans[name], _MOST_DOUBLINGS)
