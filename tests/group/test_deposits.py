@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import depot, stripes
+from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.allreduce.deposits import Consignment
 from swarmfill.group.allreduce.depot import Stock
 from swarmfill.group.events import MAX_DEPOSITS, Deposit
@@ -22,6 +23,7 @@ from swarmfill.group.io import exchanger
 from swarmfill.group.io.circulation import Circulation
 from swarmfill.group.io.step_streams import Outbound
 from swarmfill.group.io.sum_job import SumJob
+from swarmfill.group.leader import lookahead
 from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.log.records import Member, genesis
@@ -307,4 +309,45 @@ def test_a_series_outlives_a_member_that_has_gone_from_the_view(
             for end in bell:
                 end.close()
 
+    play(tmp_path, story)
+
+
+def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, monkeypatch):
+    ended, plan = Lookahead.ended, CellPlanner.plan
+    monkeypatch.setattr(Lookahead, "ended", lambda self, _: ended(self, is_behind=True))
+    monkeypatch.setattr(lookahead, "_AHEAD_SLOTS", 2)
+
+    def planned(planner, view, names, *rest):
+        return plan(planner, view, [name for name in names if int(name[1:]) < 6], *rest)
+
+    def add(group, source):
+        (newcomer := group.add()).follow(source)
+        (submit := newcomer.service.submit)(events.Admit())
+        deposit_ahead(newcomer, lambda _: newcomer.number, 1)
+        offer = newcomer.service.submit
+
+        def commit(given):
+            if given.step >= max((each.slot for each in newcomer.got(events.Deferred)), default=0):
+                return offer(given)
+            slots, flaw = events.Slots(given.step, 1, 4 * VALUES, 1), events.Flaw.DECLARED
+            return submit(replace(given, payload=b"", flaw=flaw, slots=slots, tickets=(0,)))
+
+        def after_the_plan(command):
+            if isinstance(command, events.Contribute):
+                return asyncio.get_running_loop().call_later(0.2, commit, command)
+            return submit(command)
+
+        newcomer.service.submit = after_the_plan
+        return newcomer
+
+    async def story(group, workers):
+        await await_sums_ahead(group, workers, monkeypatch)
+        for _ in range(8):  # A busy machine may end a series for another reason.
+            workers.append(newcomer := add(group, workers[0]))
+            await group.train(workers)
+            if newcomer.got(events.Deferred):
+                return
+        pytest.fail("each newcomer has ended the series")
+
+    monkeypatch.setattr(CellPlanner, "plan", planned)
     play(tmp_path, story)

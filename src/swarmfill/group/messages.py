@@ -143,6 +143,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """So many slots after the step's may be summed meanwhile."""
     began: tuple[Count, Attempt] | None = None
     """The round and the attempt of the first plan in its series, unless it is that one."""
+    starts: Annotated[dict[Text, Count], msgspec.Meta(max_length=MAX_MEMBERS)] = {}
+    """The first slot in which each newcomer's offer is added. It must leave earlier ones empty."""
 
     @property
     def series(self) -> tuple[int, Attempt]:

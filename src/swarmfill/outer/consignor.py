@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swarmfill.group.events import Contribute, Deposit, Shipped, Slots
+from swarmfill.group.events import Contribute, Deferred, Deposit, Shipped, Slots
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.uplink import Uplink
@@ -51,7 +51,7 @@ class Consignor:
         self.uplink = Uplink(schedule)
         self.period_s = 0.0
         """From one sync to the next, or 0 if trainers wait for the sums."""
-        self.departed: deque[Shipped] = deque(maxlen=4 * self._fitting_syncs)
+        self.departed: deque[Shipped | Deferred] = deque(maxlen=4 * self._fitting_syncs)
         """Any thread may append to it."""
         self._sent: dict[int, _Sent] = {}
         self._drawn = range(0)
@@ -95,8 +95,9 @@ class Consignor:
             if not (are_plain and self.holds(sync, rows) and self._sent[sync].weight == weight):
                 self.put(sync, (rows, weight), now)
         sent = (self._sent[sync] for sync in offers if sync in self._sent)
-        slots = Slots(self._drawn.start, len(offers), self.offer_bytes)
         tickets = tuple(self._sent[sync].ticket if sync in self._sent else 0 for sync in offers)
+        skipped = next((at for at, ticket in enumerate(tickets) if ticket), len(tickets))
+        slots = Slots(self._drawn.start, len(offers), self.offer_bytes, skipped)
         drawn = gradients.drawn(slots, [(each.weight, each.peak) for each in sent])
         return replace(drawn, tickets=tickets)
 
@@ -107,7 +108,9 @@ class Consignor:
     def hear(self, now: float) -> None:
         while self.departed:
             shipped = self.departed.popleft()
-            if shipped.slot in self._sent and self._sent[shipped.slot].ticket == shipped.ticket:
+            if isinstance(shipped, Deferred):
+                self.uplink.first_sync = shipped.slot
+            elif shipped.slot in self._sent and self._sent[shipped.slot].ticket == shipped.ticket:
                 self.uplink.shipped(shipped.slot, shipped.took_s, self.period_s, now)
 
     def settle(self, coming: int, missed: Iterable[int], now: float) -> None:
@@ -123,5 +126,5 @@ class Consignor:
 
     def forget(self) -> None:
         """The state is about to be replaced."""
-        self._drawn = range(0)
+        self._drawn, self.uplink.first_sync = range(0), 0
         self.keep_only(())

@@ -22,6 +22,8 @@ class Uplink:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
         self.is_thin = False
+        self.first_sync = 0
+        """The sums of earlier ones have begun without this worker."""
         self._left_at = -math.inf
         self._times_s: tuple[float, ...] = 0.0, 0.0, 0.0
         """How long the last offers took to leave."""
@@ -32,10 +34,10 @@ class Uplink:
 
     def carries(self, sync: int) -> bool:
         """Whether that sync's offer is worth depositing."""
-        return not self.is_thin or sync in self._chosen
+        return sync >= self.first_sync and (not self.is_thin or sync in self._chosen)
 
     def may_commit(self, sync: int) -> bool:
-        return not self.is_thin or (sync in self._chosen and sync not in self._unshipped)
+        return self.carries(sync) and not (self.is_thin and sync in self._unshipped)
 
     def deposited(self, sync: int, now: float) -> None:
         self._unshipped = self._unshipped | {sync: now}

@@ -76,7 +76,9 @@ class Controls:
         if not self._engine.closed:
             self._engine.sidecar.tell(deposit)
 
-    def watch_deposits(self, on_shipped: Callable[[events.Shipped], None]) -> None:
+    def watch_deposits(
+        self, on_shipped: Callable[[events.Shipped | events.Deferred], None]
+    ) -> None:
         """It is called on the thread that reads the sidecar's news, and must not wait."""
         self._engine.sidecar.on_shipped = on_shipped
 

@@ -6,16 +6,18 @@ import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
+from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.leader import lookahead
 from swarmfill.lab.simulator import exchanger
 from swarmfill.lab.simulator.model import Host
+from swarmfill.outer.uplink import Uplink
 from tests.lab.simulator.staging import assert_needs_its_rule, run_briskly_until, view
 
 
 @contextlib.contextmanager
-def behind():
-    """A run whose sums have stood still for 25 syncs, on links of eight times the needed rate."""
-    hosts = [Host(f"w{n}", "abc"[n % 3], gbps=6) for n in range(6)]
+def behind(gbps=6, size=6):
+    """A run whose sums have stood still for 25 syncs. It needs 0.72 Gbit/s."""
+    hosts = [Host(f"w{n}", "abc"[n % 3], gbps=gbps) for n in range(size)]
     with streaming(hosts, 36_000_000, 33, 0) as world:
         world.timeline.run(4)
         for worker in world.workers.values():
@@ -78,3 +80,41 @@ def test_an_offer_that_is_taken_back_after_its_sum_is_in_no_update():
             assert contributors_to(world, slot + 10) == world.workers.keys()
 
     assert_needs_its_rule(story, exchanger._Step, "checksum", 0)
+
+
+def series_until_it_counts(world, name):
+    """Lets that worker join. Returns the series that there were until its first offer counted."""
+    found, attempts = set(), lambda: world.workers["w1"].sidecar.node.replica.round.attempts
+
+    def counts():
+        found.update(plan.series for plan in filter(None, [attempts().plan]))
+        return name in world.ledger.contributors[-1][1]
+
+    world.timeline.run(1)
+    world.join(Host(name, "b", gbps=6))
+    run_briskly_until(world, counts)
+    return found
+
+
+@pytest.fixture
+def no_new_owners(monkeypatch):
+    plan = CellPlanner.plan
+
+    def planned(planner, view, candidates, *rest):
+        return plan(planner, view, {*candidates} - {"w9"}, *rest)
+
+    monkeypatch.setattr(CellPlanner, "plan", planned)
+
+
+def test_a_newcomer_voids_no_total_while_the_group_is_behind(no_new_owners):
+    def story():
+        with behind(gbps=2.5, size=9) as world:
+            assert len(series_until_it_counts(world, "w9")) == 1
+
+    assert_needs_its_rule(story, lookahead, "SEASONING_STEPS", -1)
+
+
+def test_a_newcomer_that_offers_too_early_counts_exactly(no_new_owners, monkeypatch):
+    monkeypatch.setattr(Uplink, "carries", lambda *_: True)
+    with behind(gbps=2.5, size=9) as world:
+        assert len(series_until_it_counts(world, "w9")) == 2

@@ -20,7 +20,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context, Summed
-from swarmfill.group.events import MAX_DEPOSITS, Contribute
+from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deferred
 from swarmfill.group.exchange import Exchange, is_kept
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.messages import StripePlan, Tally
@@ -189,6 +189,8 @@ class Attempts:
         self._awaits_gradient = bool(mask & int.from_bytes(plan.contributors, "little"))
         if mask & self.receivers and plan.offer_bytes:
             context.routes = stripes.routes(view, plan, me)
+        if me in plan.starts:
+            context.outputs.append(Deferred(plan.starts[me]))
         if self._awaits_gradient and contribution:
             self._enter(plan, contribution)
         elif self._awaits_gradient:  # Its trainer may still be applying the last step.

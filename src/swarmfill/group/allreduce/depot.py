@@ -109,12 +109,11 @@ class Intake:
         cut = exchange.plan.offer_bytes, self._duties[0].stop
         for name, lacking in [*self._lacking.items()]:
             stock = stocks.get(name)
-            if not stock or (ticket := stock.ticket(exchange, self._slot)) is None:
-                continue
-            if not ticket:
+            ticket = stock.ticket(exchange, self._slot) if stock else None
+            if ticket == 0 or self._slot < exchange.plan.starts.get(name, 0):
                 yield from ((stripe, name, None) for stripe in sorted(lacking))
                 lacking.clear()
-            for crate, landed in stock.crates(ticket):
+            for crate, landed in stock.crates(ticket) if stock and ticket else ():
                 if (crate.offer_bytes, crate.stripe_bytes) == cut:
                     weight = lifted(crate.weight, exchange.lift)
                     for stripe in sorted(lacking.intersection(landed)):

@@ -25,7 +25,7 @@ from swarmfill.group.exchange import HEAVIEST, lifted
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload, digest
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Hop, Kind, Part, Receipt, Remark, Timing
+from swarmfill.group.messages import Hop, Kind, Part, Receipt, Remark, StripePlan, Timing
 
 _MINORITY_WAIT_S = 30.0
 """With fewer than half of the trainers finished, the rest get this long before their deadline.
@@ -136,6 +136,15 @@ class Round:
         said = (timings.get(rank, Timing()).slots for rank in bits.ranks(ranks))
         cuts = sorted((slots.offer_bytes, slots.first) if slots else (0, 0) for slots in said)
         return cuts[len(cuts) // 2] if cuts else (0, 0)
+
+    def is_early(self, plan: StripePlan) -> bool:
+        """For the leader: whether a newcomer has offered in a slot that goes without it."""
+        timings, ranks = self.collection.total().timings, self._context.topology.rank
+        for name in plan.starts.keys() & ranks.keys():
+            slots = timings.get(ranks[name], Timing()).slots
+            if slots and slots.skipped < min(slots.count, plan.starts[name] - slots.first):
+                return True
+        return False
 
     def passers(self, length: int) -> int:
         """For the leader: the ranks whose slots are all empty. They keep their part in the sum."""

@@ -40,11 +40,15 @@ class Series(Generic[J]):
     def goes_on_in(self, exchange: Exchange) -> bool:
         last, plan = self.exchange, exchange.plan
         is_same = (last.run, last.me, last.plan.series) == (exchange.run, exchange.me, plan.series)
-        return is_same and plan.first_slot >= last.plan.first_slot
+        is_alike = last.duties == exchange.duties or _trees(last) == _trees(exchange)
+        return is_same and is_alike and plan.first_slot >= last.plan.first_slot
 
     def follow(self, exchange: Exchange, begin: Callable[[int], J]) -> list[J]:
         """Opens the sums that its plan allows. Returns those that are over."""
-        self.exchange, before = exchange, self.jobs
+        before, duties = self.jobs, self.exchange.duties
+        for job in before.values() if duties != exchange.duties else ():
+            job.circuit.follow(exchange.duties)
+        self.exchange = exchange
         self.jobs = {n: before.pop(n, None) or begin(n) for n in exchange.plan.open_slots}
         return [*before.values()]
 
@@ -70,3 +74,8 @@ class Series(Generic[J]):
         """Those to add for, the most urgent first."""
         unfinished = itertools.dropwhile(lambda job: job.circuit.complete, self.jobs.values())
         return itertools.islice(unfinished, max(_DEPTH, len(self.exchange.plan.slots)))
+
+
+def _trees(exchange: Exchange) -> object:
+    """Its duties without the members that only deposit and receive."""
+    return [(*d[:3], {*d.feeders} - {*d.depositors}) for d in exchange.duties]

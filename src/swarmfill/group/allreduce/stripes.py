@@ -160,8 +160,7 @@ def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) 
     return bytes(share if share >= _LEAST_SHARE else 0 for share in dealt)
 
 
-def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
-    """For one of the plan's receivers or guests, in the sum of one slot."""
+def stripe_bytes(view: View, plan: StripePlan) -> int:
     found, length = layout(view, plan), plan.offer_bytes or plan.length
     ways = max(len(found.cells), *(len(cell.seats) for cell in found.cells))
     if plan.offer_bytes:  # With another cut, every deposit would have to travel again.
@@ -170,7 +169,13 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
         )
     size = min(length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, length // 4), 2 * length // MAX_STRIPES)
-    size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
+    return view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
+
+
+def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
+    """For one of the plan's receivers or guests, in the sum of one slot."""
+    found, size = layout(view, plan), stripe_bytes(view, plan)
+    length = plan.offer_bytes or plan.length
     roles = found.cells, found.roots, found.via, found.contributors
     return _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
 
@@ -356,6 +361,8 @@ class Circuit:
         return Awaited(tuple(+self._terms), tuple(+self._totals))
 
     def landed(self, stripe: int, sender: str) -> None:
+        if self._whole[stripe]:
+            return
         if sender == self._duties[stripe].parent:
             self._totals[sender] -= 1
             self._spread(stripe)
@@ -374,6 +381,13 @@ class Circuit:
             self._ships.append(Ship(stripe, parent))
         else:
             self._spread(stripe)
+
+    def follow(self, duties: Sequence[Duty]) -> None:
+        """Takes their followers. Its feeders stay as they were."""
+        for stripe, (old, new) in enumerate(zip(self._duties, duties, strict=True)):
+            if self._whole[stripe]:
+                self._ships += (Ship(stripe, n) for n in new.followers if n not in old.followers)
+        self._duties = duties
 
     def send_again(self, name: str) -> None:
         """All that this member has made for that one, and that one may not have got."""

@@ -43,6 +43,7 @@ class Circulation:
     ) -> StepTotal:
         """Takes up a plan of its series, whose total is to go into `update`."""
         wiring, plan = self.wiring, exchange.plan
+        wiring.follow(exchange)
 
         def begin(slot: int) -> SumJob:
             own = update if len(plan.slots) == 1 and slot in plan.slots else None

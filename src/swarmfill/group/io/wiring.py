@@ -19,13 +19,24 @@ class Wire(NamedTuple, Generic[T]):
 
 class Wiring:
     def __init__(self, exchange: Exchange) -> None:
-        self._exchange, draws = exchange, bool(exchange.plan.offer_bytes)
-        self.peers = exchange.peers
-        """A later exchange lacks those that have gone meanwhile."""
+        draws = bool(exchange.plan.offer_bytes)
         self.in_place = exchange.reduction == "mean" and not draws
         self.ships_own = exchange.contribution is not None and not draws
         self.outbound: dict[str, Wire[Outbound]] = {}
         self.inbound: dict[str, Wire[Inbound]] = {}
+        self._lay_out(exchange)
+
+    def follow(self, exchange: Exchange) -> None:
+        """For a later plan of the series, in which receivers may have come and gone."""
+        if (exchange.duties, exchange.peers) != (self._exchange.duties, self.peers):
+            peers = self.peers
+            self._lay_out(exchange)
+            staying = {n for n, member in self.peers.items() if peers.get(n) == member}
+            self.outbound = {n: each for n, each in self.outbound.items() if n in staying}
+
+    def _lay_out(self, exchange: Exchange) -> None:
+        self._exchange, self.peers = exchange, exchange.peers
+        """A later exchange of the same plan lacks those that have gone meanwhile."""
         self.shared = defaultdict[str, list[int]](list)
         """By peer, the stripes that may pass either way. The shards of their sinks are these."""
         self.shards: dict[tuple[int, str], int] = {}

@@ -1,20 +1,51 @@
 """Which slots a plan is for, and how many further ones the members may sum meanwhile.
 
-A plan continues the series of the last only if that one's total was proposed as it stood. After
-any doubt, remedy or change of roles everything is summed again, so a wrong total never lasts.
-See journal/sums-ahead-of-the-log.md.
+A plan continues the series of the last only if nothing was wrong with that one. After any doubt,
+remedy or change of owners everything is summed again, so a wrong total never lasts. Receivers may
+come and go. While the group is behind, a newcomer's offers count from the first slot that nobody
+can have begun. See journal/sums-ahead-of-the-log.md.
 """
 
 from __future__ import annotations
 
+from collections.abc import Mapping
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
+from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context
 from swarmfill.group.events import MAX_DEPOSITS
 from swarmfill.group.exchange import SERIES_S
+from swarmfill.group.log.records import SEASONING_STEPS, Member, View
 from swarmfill.group.messages import StripePlan
 
 _AHEAD_SLOTS, _AHEAD_BYTES = 10, 256 << 20
+
+
+class _Roles(NamedTuple):
+    trees: object
+    """All that fixes the stripes, and their ways between the owners."""
+    cells: Mapping[Member, int]
+    """Of each receiver."""
+    givers: frozenset[Member]
+
+    @classmethod
+    def of(cls, view: View, plan: StripePlan) -> _Roles:
+        layout = stripes.layout(view, plan)
+        # A cell with one contributor adds nothing, and its owner deposits with the next.
+        are_adding = [len(layout.contributors.intersection(c.members)) > 1 for c in layout.cells]
+        owned = [cell._replace(others=()) for cell in layout.cells]
+        ways = [cell.region for cell in layout.roots], layout.via, are_adding
+        cut = plan.offer_bytes, stripes.stripe_bytes(view, plan), view.lift, plan.is_hopeful
+        homes = ((name, n) for n, cell in enumerate(layout.cells) for name in cell.members)
+        cells = {view.members[name]: n for name, n in homes if name in view.members}
+        givers = frozenset(each for each in cells if each.name in layout.contributors)
+        return cls((owned, layout.owners.keys() & layout.contributors, ways, cut), cells, givers)
+
+    def keeps(self, last: _Roles) -> bool:
+        is_settled = all(self.cells.get(each, n) == n for each, n in last.cells.items())
+        return self.trees == last.trees and last.givers <= self.givers and is_settled
 
 
 class Lookahead:
@@ -26,40 +57,52 @@ class Lookahead:
             last = context.last_plan[0]
             is_over = last.round < context.view.round
             self.first_slot = last.slots.stop if is_over else last.first_slot
-        self._ended: tuple[StripePlan, object, float] | None = None
-        """The plan whose total was last proposed, with its roles and the time."""
+        self._last: tuple[StripePlan, _Roles] | None = None
+        """The last plan, unless something was wrong with it."""
+        self._ended_at: float | None = None
+        """When its total was proposed."""
+        self._is_behind = False
 
-    def ended(self, plan: StripePlan) -> None:
-        self._ended = plan, self._roles(plan), self._context.clock.now
+    def ended(self, is_behind: bool) -> None:
+        """The last plan's total is proposed. The trainers may have had no time to spare."""
+        self._ended_at, self._is_behind = self._context.clock.now, is_behind
+
+    def give_up(self) -> None:
+        self._last = None
 
     def foresee(self) -> None:
-        if self._ended and self._ended[0].round < self._context.view.round:
-            self.first_slot = self._ended[0].slots.stop
+        if self._last and self._ended_at and self._last[0].round < self._context.view.round:
+            self.first_slot = self._last[0].slots.stop
 
     def placed(self, plan: StripePlan) -> StripePlan:
         """The plan with its slots. A series that has only just begun may be one of many that a
-        crowd cuts short, so it does not go ahead."""
-        ended, self._ended = self._ended, None
+        fault cuts short, so it does not go ahead."""
         if not plan.offer_bytes:
+            self._last = None
             return plan
         plan = replace(plan, first_slot=self.first_slot)
-        if not (ended and plan.is_hopeful) or plan.fresh or any(plan.renewed):
-            return plan
-        last, roles, at = ended
-        is_next = last.slots.stop == plan.first_slot and last.round < plan.round
-        if not (is_next and roles == self._roles(plan) and self._context.clock.now - at < SERIES_S):
-            return plan
-        count = len(plan.slots)
-        ahead = min(_AHEAD_SLOTS, _AHEAD_BYTES // plan.offer_bytes, MAX_DEPOSITS - count)
-        # A stream takes its sinks in order, so a slot that has been opened stays open.
-        ahead = max(ahead, last.open_slots.stop - plan.slots.stop)
-        return replace(plan, began=last.series, ahead=ahead)
+        roles = _Roles.of(self._context.view, plan)
+        if self._last and self._follows(plan, self._last[0]) and roles.keeps(self._last[1]):
+            plan = self._continued(plan, self._last[0], roles.givers - self._last[1].givers)
+        self._last, self._ended_at = (plan, roles), None
+        return plan
 
-    def _roles(self, plan: StripePlan) -> object:
-        view = self._context.view
-        regions = {region: {*names} for region, names in view.trees.items()}
-        return (
-            *(view.members, view.slots, view.lift, regions, plan.guests, plan.remote, plan.via),
-            *(plan.receivers, plan.contributors, plan.shares, plan.cells),
-            *(plan.offer_bytes, plan.is_hopeful),
-        )
+    def _follows(self, plan: StripePlan, last: StripePlan) -> bool:
+        if not plan.is_hopeful or plan.fresh or any(plan.renewed):
+            return False
+        if last.round == plan.round:
+            return last.slots == plan.slots
+        is_recent = self._ended_at and self._context.clock.now - self._ended_at < SERIES_S
+        return bool(is_recent) and last.slots.stop == plan.first_slot
+
+    def _continued(self, plan: StripePlan, last: StripePlan, new: frozenset[Member]) -> StripePlan:
+        view, opened = self._context.view, last.open_slots.stop
+        are_newcomers = all(view.ranked[each.name] == view.step + SEASONING_STEPS for each in new)
+        if new and not (self._is_behind and are_newcomers):
+            return plan
+        starts = {name: slot for name, slot in last.starts.items() if slot > plan.first_slot}
+        starts |= dict.fromkeys(sorted(each.name for each in new), opened)
+        ahead = min(_AHEAD_SLOTS, _AHEAD_BYTES // plan.offer_bytes, MAX_DEPOSITS - len(plan.slots))
+        # A stream takes its sinks in order, so a slot that has been opened stays open.
+        ahead = max(ahead, opened - plan.slots.stop)
+        return replace(plan, began=last.series, ahead=ahead, starts=starts)

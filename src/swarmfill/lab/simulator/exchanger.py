@@ -17,7 +17,7 @@ from swarmfill.group.allreduce.depot import Intake, Stock
 from swarmfill.group.allreduce.series import Series
 from swarmfill.group.allreduce.stripes import Arrivals, Circuit
 from swarmfill.group.context import Summed
-from swarmfill.group.events import Shipped
+from swarmfill.group.events import Deferred, Shipped
 from swarmfill.group.exchange import KEPT_STEPS, Dispatch, Exchange, Term, is_kept
 from swarmfill.group.log.records import Member, digest
 from swarmfill.group.messages import Attempt, Manifest, StripePlan
@@ -37,7 +37,7 @@ class Driver(Protocol):
     host: Host
     lane: Lane
     exchanger: Exchanger
-    on_shipped: Callable[[Shipped], None]
+    on_shipped: Callable[[Shipped | Deferred], None]
 
     def on_headway(self, exchange: Exchange, headway: Headway) -> None: ...
 
@@ -289,7 +289,7 @@ class Exchanger:
             job.used_marks += _mark((job.slot, stripe), term)
             job.circuit.landed(stripe, sender)
         for stripe in job.circuit.sums(len(exchange.duties)) if intake.has_own else ():
-            duty, own = exchange.duties[stripe], intake.own_term(stripe)
+            duty, own = job.exchange.duties[stripe], intake.own_term(stripe)
             terms = [values[stripe, name] for name in duty.feeders]
             terms += [_weighted(own), [0.0] * ((duty.stop - duty.start) // 4)]
             values[stripe, None] = [sum(each) for each in zip(*filter(None, terms), strict=True)]

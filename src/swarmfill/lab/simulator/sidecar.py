@@ -50,7 +50,7 @@ class Sidecar:
             self.node.context.bulky_bytes = 1
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
-        self.on_shipped: Callable[[events.Shipped], None] = lambda _: None
+        self.on_shipped: Callable[[events.Shipped | events.Deferred], None] = lambda _: None
         self.deciding_s = 0.0
         """Real processor time, for benchmarks. Nothing simulated depends on it."""
         self.lost_at = 0.0
@@ -145,6 +145,8 @@ class Sidecar:
                 self._network.knock(self, output.member.address, done)
             elif isinstance(output, Examine):
                 self.donor.attest(output)
+            elif isinstance(output, events.Deferred):
+                self.on_shipped(output)
             elif isinstance(output, events.Notice):
                 self._notify(output)
         self.exchanger.pursue(self.node.exchange, self.node.dispatch)

@@ -64,7 +64,7 @@ class Launcher:
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self.on_news: Callable[[], object] = bool
-        self.on_shipped: Callable[[events.Shipped], None] = lambda _: None
+        self.on_shipped: Callable[[events.Shipped | events.Deferred], None] = lambda _: None
         self._follows = 0
         self._unapplied, self._cap_bytes = deque[tuple[int, int]](), math.inf
         """The step and the size of each update that waits."""
@@ -343,7 +343,7 @@ class Launcher:
                         (self._parting_copies if is_parting else self._copies).put(news)
                     case pipe.Fingerprints():
                         self.on_fingerprints(news)
-                    case events.Shipped():
+                    case events.Shipped() | events.Deferred():
                         self.on_shipped(news)
                     case pipe.Revoked(entry=entry):
                         self.on_revoked([entry])
