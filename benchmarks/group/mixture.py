@@ -37,16 +37,36 @@ def worst_share(size, labs_speed):
     return max(miss for miss, _ in misses), max(miss / weight for miss, weight in misses)
 
 
-def reads(size, block):
-    """The samples in the blocks that one worker opens, for each that it uses, in five rounds."""
-    sampler = Sampler(10**10, 64, block=block)
-    group, opened = Labs(sampler, {str(n): 1 for n in range(size)}), set()
-    for _ in range(500):
-        group.run(1)
-        opened.update(
-            each // block for each in sampler.order.samples(group.lender.lease("0").batches[0])
-        )
-    return len(opened) * block / (500 * 64)
+def reads(block, weights, rounds=300, deaths=0):
+    """The samples in the blocks that eight of 160 workers open, for each that they use.
+
+    A worker keeps its last eight blocks of each source. The first third of the rounds is left out.
+    """
+    dice, sources = (
+        random.Random(0),
+        {f"s{n}": Source(10**10, weight=w) for n, w in enumerate(weights)},
+    )
+    sampler = Sampler(sources, 64, block=block)
+    group = Labs(sampler, {str(n): 10 * dice.uniform(0.6, 1) for n in range(160)})
+    kept, opened, used = collections.defaultdict(dict), 0, 0
+    for step in range(10 * rounds):
+        opened, used = (0, 0) if step == 10 * rounds // 3 else (opened, used)
+        before = {str(n): group.lender.lease(str(n)) for n in range(8)}
+        gone = dice.sample([*group.speeds][8:], dice.random() < deaths / 10)
+        group.speeds |= {f"{name}+": group.speeds[name] for name in gone}
+        group.run(1, gone)
+        for name, lease in before.items():
+            for batch in map(lease.batch, range(lease.first, group.lender.lease(name).first)):
+                used += batch.size
+                for source, index in map(
+                    sampler.order.catalog.located, sampler.order.samples(batch)
+                ):
+                    own = kept[name, source]
+                    opened += own.pop(index // block, block)
+                    own[index // block] = 0
+                    if len(own) > 8:
+                        del own[next(iter(own))]
+    return opened / used
 
 
 if __name__ == "__main__":
@@ -55,5 +75,9 @@ if __name__ == "__main__":
         print(
             f"{size} workers, lab0 at {speed}: off by {points:.2%}, or {relative:.1%} of a weight"
         )
-    for block in 128, 512, 8192, 25_000:
-        print(f"160 workers, blocks of {block}: {reads(160, block):.1f} times what is used")
+    three, ten = (6, 3, 1), range(1, 11)
+    cases = [(block, [1], 0) for block in (128, 512, 8192, 25_000)]
+    cases += (25_000, [1], 0.02), (25_000, [1], 1), (25_000, three, 0), (25_000, ten, 0)
+    for block, weights, deaths in cases:
+        case = f"blocks of {block} in {len(weights)} sources, {deaths} deaths a round"
+        print(f"160 workers, {case}: {reads(block, weights, deaths=deaths):.1f} times what is used")

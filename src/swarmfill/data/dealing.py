@@ -41,13 +41,21 @@ class Deal:
             for stream, checkers in enumerate(self._checkers)
         ]
         self._refill = min(wants.values())
+        self._reserving: set[int] = set()
+        """The streams whose fresh batches come from each worker's own reserve."""
 
     def hands(
         self, lent: Sequence[Span], pace: int, joiners: Collection[str], most: int
     ) -> dict[str, list[Span]]:
         """Each of the `joiners` begins with a fresh batch. `most` is the length of a full lease."""
         pool, hands, streams = self._pool, self._hands, self._streams
+        leases = most * len(self._holders)
         balance = self._without_the_held() if len(streams) > 1 else None
+        self._reserving = {
+            stream
+            for stream in streams
+            if self._takers[stream] and pool.reserves.serve(stream, self._readers(stream), leases)
+        }
         ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
         firsts = {name: self._first(name) for name in joiners}
         for stream, own in itertools.groupby(sorted(ready, key=pool.stream_of), pool.stream_of):
@@ -68,7 +76,7 @@ class Deal:
         Its lab's batches may be what it was held for, and nobody else may be there to take them.
         """
         pool, streams, held = self._pool, self._streams, self._checkers[0].held
-        readers = [pool.catalog.readers(stream, self._holders) for stream in streams]
+        readers = list(map(self._readers, streams))
         sound = [len({*each}.difference(held)) if held else len(each) for each in readers]
         weights = [pool.supply.weight(stream) for stream in streams]
         balance = Balance(pool.balance, weights, [len(readers[0]), *sound[1:]])
@@ -80,19 +88,30 @@ class Deal:
                 self._takers[stream].difference_update(held)
         return balance
 
+    def _readers(self, stream: int) -> Collection[str]:
+        return self._pool.catalog.readers(stream, self._holders)
+
     def _room(self, stream: int) -> dict[str, int]:
         return self._hands.room(self._takers[stream])
 
     def _first(self, name: str) -> list[Span]:
         for stream in self._streams:
-            if name in self._takers[stream] and (first := self._pool.take(1, True, stream)):
+            if name not in self._takers[stream]:
+                continue
+            first = self._pool.take_fresh(1, stream, name) if stream in self._reserving else []
+            if first := first or self._pool.take_fresh(1, stream):
                 self._hands.wants[name] -= 1
                 return first
         return []
 
     def _deal_plain(self, stream: int, room: dict[str, int]) -> None:
+        pool, hands = self._pool, self._hands
+        if stream in self._reserving:
+            room = hands.deal_evenly(pool.take_returned(sum(room.values()), stream), room)
+            for name, count in room.items():
+                room[name] -= hands.give(name, pool.take_fresh(count, stream, name))
         if wanted := sum(room.values()):
-            self._hands.deal_evenly(self._pool.take(wanted, stream=stream), room)
+            hands.deal_evenly(pool.take(wanted, stream), room)
 
     def _deal_again(self, stream: int, ready: Sequence[Span]) -> None:
         """Deals the quarantine's `ready` batches, and puts back those that nobody takes."""

@@ -38,7 +38,7 @@ def trusting(readers: Collection[str], _fresh: bool) -> Checkers:
 
 
 class Hands:
-    """Each method gives back the batches that nobody could take."""
+    """Each method for the quarantine's batches gives back those that nobody could take."""
 
     def __init__(self, wants: dict[str, int]) -> None:
         self.wants = wants
@@ -94,15 +94,20 @@ class Hands:
         """Batches that have failed go apart, and to other workers."""
         return self._deal_in_turn(failed, self.room(takers), 1)
 
-    def deal_evenly(self, plain: Sequence[Span], room: Mapping[str, int]) -> None:
-        """There must be no more of them than the workers have room for."""
+    def deal_evenly(self, plain: Sequence[Span], room: Mapping[str, int]) -> dict[str, int]:
+        """There must be no more of them than the workers have room for. Gives the room left."""
         names, left, counts = sorted(room, key=room.__getitem__), spans.total(plain), []
         for place, name in enumerate(names):
             counts.append(count := min(room[name], -(-left // (len(names) - place))))
-            self.wants[name] -= count
             left -= count
-        for name, share in zip(names, spans.divided(plain, counts), strict=True):
-            self._plain[name] += [share] if share else []
+        shares = dict(zip(names, spans.divided(plain, counts), strict=True))
+        return {name: count - self.give(name, shares[name]) for name, count in room.items()}
+
+    def give(self, name: str, share: list[Span]) -> int:
+        """Says how many batches those are."""
+        self._plain[name] += [share] if share else []
+        self.wants[name] -= (count := spans.total(share))
+        return count
 
     def _deal_in_turn(self, some: Iterable[Span], room: dict[str, int], most: int) -> list[Span]:
         """Each worker that has `room` gets up to `most` batches in its turn."""

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import bisect
+import functools
 import itertools
 import logging
 import math
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from swarmfill.data import quarantine, spans
 from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.quarantine import Health
+from swarmfill.data.reserves import Reserves
 from swarmfill.data.spans import Record, Span
 from swarmfill.data.supply import Supply
 
@@ -39,6 +41,7 @@ class BatchPool:
     def __init__(self, state: dict[str, Any], dropped: int = 0) -> None:
         self._state, self.supply = state, Supply(state, dropped)
         self.order, self.catalog = self.supply.order, self.supply.catalog
+        self.reserves = Reserves(state["reserves"], self.supply)
         self.health = Health(state["health"])
         self.step: int = state["steps"]
         self.skipped: int = state["skipped"]
@@ -67,6 +70,7 @@ class BatchPool:
         `lent` are the spans in leases that have a record, and `plain` are the starts of the rest.
         `leases` has the state's other values that change with those.
         """
+        self._release_outdated()
         lent, returned, supply = list(lent), list(map(sorted, self._returned)), self.supply
         for aside in self._aside:
             while aside and (
@@ -97,6 +101,7 @@ class BatchPool:
             open=first_open,
             lab_open=lab_open,
             balance=self.balance,
+            reserves=self.reserves.saved(),
             passed_over=self._passed_over,
             owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
             retrying=bool(retried) or not all(map(self._is_kept_from_last_worker, waiting)),
@@ -123,7 +128,8 @@ class BatchPool:
 
     def out(self) -> list[int]:
         """By stream, how many samples have been handed out, and have not come back."""
-        found = [position % STREAM_SPACE for position in self.supply.nexts]
+        pairs = zip(self.supply.nexts, self.supply.reserved, strict=True)
+        found = [position % STREAM_SPACE - reserved for position, reserved in pairs]
         for stream, texts in enumerate(zip(self._returned, self._aside, strict=True)):
             found[stream] -= sum(map(spans.samples_in, itertools.chain(*texts)))
         for span in self.quarantine:
@@ -171,16 +177,19 @@ class BatchPool:
         """Skips the batches that were dealt and reached no weight, and so many fresh samples.
 
         So none of the next `count` samples that the run would have trained on is ever dealt.
+        That takes the reserves too, and as many samples as could have gone into new ones.
         """
-        unused, supply = self.take_all(), self.supply
-        passed, before = 0, supply.dealt
+        supply, reach = self.supply, dict(self.reserves.reach(count))
+        self.put(self.reserves.release())
+        unused = self.take_all()
+        passed = 0
         for span in unused:
             keeps = span.record.owed or not self.order.exists(span.start)
             if kept := span.count if keeps else max(span.carried, default=0):
                 self.put([span.cut(0, kept)])
             if kept < span.count:
                 passed += self.order.count(span.cut(kept, span.count))
-        owed = [0.0] * len(supply.streams)
+        owed, before = [0.0] * len(supply.streams), supply.dealt
         while (left := before + count - supply.dealt) > 0:
             weights = [supply.weight(stream) for stream in supply.streams]
             if not (total := math.fsum(weights)):
@@ -193,6 +202,10 @@ class BatchPool:
                 a + b / total * (span.stop - span.start) for a, b in zip(owed, weights, strict=True)
             ]
             owed[stream] -= span.stop - span.start
+        for stream, more in reach.items():
+            stop = supply.dealt + more
+            while supply.dealt < stop and supply.has_fresh(stream):
+                supply.take(stream, -((supply.dealt - stop) // supply.batch_size))
         self.note_passed_over(passed + supply.dealt - before, "as the restore asked")
 
     def note_passed_over(self, count: int, why: str) -> None:
@@ -239,17 +252,24 @@ class BatchPool:
                 half_is_out |= is_half and bool(free)
         return ready
 
-    def take(self, count: int, fresh_only: bool = False, stream: int = 0) -> list[Span]:
+    def take(self, count: int, stream: int = 0) -> list[Span]:
         """Takes out up to so many batches that have no record: returned ones, then fresh ones."""
-        if not self._sorted:
-            for texts in self._returned:
-                texts.sort(reverse=True)
-            self._sorted = True
+        return self._take(
+            count, lambda n: self._take_returned(stream, n) or self._take_fresh(stream, n)
+        )
+
+    def take_returned(self, count: int, stream: int) -> list[Span]:
+        return self._take(count, functools.partial(self._take_returned, stream))
+
+    def take_fresh(self, count: int, stream: int, name: str | None = None) -> list[Span]:
+        """With a `name`, only from that worker's reserve. The `reserves` must serve the stream."""
+        return self._take(count, functools.partial(self._take_fresh, stream, name=name))
+
+    def _take(self, count: int, take_some: Callable[[int], Span | None]) -> list[Span]:
         taken: list[Span] = []
         passed_over = 0  # It ends the search if every sample of an endless run is out.
         while count and passed_over <= self._state["length"]:
-            span = None if fresh_only else self._take_returned(stream, count)
-            if not (span := span or self._take_fresh(stream, count)):
+            if not (span := take_some(count)):
                 break
             taken += (free := self._screened(span))
             count -= (dealt := spans.total(free))
@@ -264,6 +284,10 @@ class BatchPool:
         return found
 
     def _take_returned(self, stream: int, count: int) -> Span | None:
+        if not self._sorted:
+            for texts in self._returned:
+                texts.sort(reverse=True)
+            self._sorted = True
         if not (returned := self._returned[stream]):
             return None
         if spans.turn_of(returned[-1]) >= self.supply.nexts[stream] and self.has_fresh(stream):
@@ -276,14 +300,22 @@ class BatchPool:
         returned.append(spans.to_text(span.cut(count, span.count)))
         return span.cut(0, count)
 
-    def _take_fresh(self, stream: int, count: int) -> Span | None:
+    def _take_fresh(self, stream: int, count: int, name: str | None = None) -> Span | None:
         barred = [s for s in self._barred if not s.record.owed and self.stream_of(s) == stream]
         crowded = (
             len(barred) >= _MAX_BARRED or len({*map(self.epoch_of, barred)}) >= _MAX_BARRED_EPOCHS
         )
+        self._release_outdated()
         if crowded or not self.has_fresh(stream):
             return None
-        return self.supply.take(stream, count)
+        if name is not None:
+            return self.reserves.take(stream, name, count)
+        return None if self.supply.reserved[stream] else self.supply.take(stream, count)
+
+    def _release_outdated(self) -> None:
+        """Reserves run out before a change, unless their lab is slow or away."""
+        while any(self.supply.reserved) and (outdated := self.reserves.release(True)):
+            self.put(outdated)
 
     def _by_stream(self, texts: list[str]) -> list[list[str]]:
         keys = (spans.key_of(stream * STREAM_SPACE) for stream in self.supply.streams[1:])

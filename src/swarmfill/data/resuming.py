@@ -52,6 +52,8 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "open": None,  # The first position in those three that is not merely owed.
         "lab_next": [],  # The same two for the labs' streams.
         "lab_open": [],
+        "reserves": "",  # Each stream's `Shelf`, as text.
+        "reserved": [],  # How many samples each of those holds.
         "balance": "",  # Each stream's `Tally`.
         "aside": [],  # Spans of the present epoch that wait for its end, as text and in order.
         "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
@@ -74,7 +76,7 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
     if "catalog" in saved:
-        return copied(saved) | {"parts": list(saved.get("parts", ()))}
+        return {"parts": [], "reserves": "", "reserved": []} | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (
@@ -116,6 +118,8 @@ def resumed(
     pool = end_leases(state)
     if skip:  # Under the saved run's weights, since it is that run's samples that are meant.
         pool.pass_over(skip)
+    if changed:
+        pool.put(pool.reserves.release())
     pool.commit()
     state |= changed | {"made_with": _DEFAULTS | dict(settings)}
     if changed.keys() & {"batch_size", "ramp"}:
@@ -192,7 +196,8 @@ def _put_in_size(found: Iterable[Span], pool: BatchPool, size: int) -> None:
 def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:
     """Batches with nothing against them. Neighbors that the same parts lack become one."""
     joined: list[Span] = []
-    for batch in sorted((b for span in found for b in span.batches()), key=lambda b: b.start):
+    batches = (batch for span in found for batch in span.unlike_batches())
+    for batch in sorted(batches, key=lambda each: each.start):
         old, last = batch.record, joined[-1] if joined else None
         new = batch.with_record(Record(old.without, old.only, owed=old.owed))
         follows = last and last.stop == new.start > pool.epoch_of(new) and not old.only

@@ -87,7 +87,7 @@ def _pieces(
     """What each batch has of each slot that leaves its phase, at that source's own positions."""
     if not (phase := order.phase(span.start)) or not (slots := leaving[phase.start]):
         return
-    for batch in span.batches():
+    for batch in span.unlike_batches():
         if only := batch.record.only:  # Its position says no more than its epoch.
             reached = phase.reached(order.lap(batch.start)[0])
             for slot in slots:
@@ -123,7 +123,9 @@ def _may_read(labs: tuple[str, ...], source: Kept, kept: Catalog) -> bool:
 
 
 def not_empty(span: Span, pool: BatchPool) -> Iterator[Span]:
-    if pool.order.count(span) >= min(_SURELY_SOME, span.size) * span.count:
+    phase = pool.order.phase(span.start)
+    uneven = 2 * len(phase.void) * len(phase.slots).bit_length() + 1 if phase else 1
+    if pool.order.count(span) >= min(_SURELY_SOME, uneven, span.size) * span.count:
         yield span
     elif pool.order.count(span):
         empty = {at for at, each in enumerate(span.batches()) if not pool.order.count(each)}

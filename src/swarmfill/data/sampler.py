@@ -322,7 +322,7 @@ class Sampler:
     def _deal(self, pool: BatchPool, size: int) -> list[Span]:
         """Takes out one step's batches: those that are ready again, and then fresh ones."""
         pool.set_size(size)
-        pool.put(ledger.unused(self.state))  # From a stage under a DiLoCo.
+        pool.put([*ledger.unused(self.state), *pool.reserves.release()])  # From a DiLoCo's stage.
         # A voter that leaves is absent for some steps before the record that says why. The only
         # worker that is present must not get a batch that may just have ended the other.
         ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)

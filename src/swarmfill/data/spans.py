@@ -110,6 +110,12 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def batches(self) -> Iterator[Span]:
         return (self.cut(at, at + 1) for at in range(self.count))
 
+    def unlike_batches(self) -> Iterator[Span]:
+        """For a caller that cuts them anew. Those of a plain span come as one."""
+        if self.carried or self.noted:
+            return self.batches()
+        return iter([Span(self.start, self.size * self.count, 1, self.serial)])
+
     def isolated(self, numbers: Iterable[int]) -> Iterator[tuple[int, Span]]:
         """Pieces in which each of those batches is alone, with the number of each piece's first."""
         edges = sorted({0, self.count}.union(*((at, at + 1) for at in numbers)))

@@ -27,7 +27,8 @@ def owed(state: Mapping[str, Any]) -> int:
     dealt = sum(order.count(span) for span in unused if order.exists(span.start))
     fresh = 0
     for stream in filter(supply.has_fresh, given_up):
-        for slot, position in supply.present(stream).reached(supply.nexts[stream]).items():
+        front = supply.nexts[stream] - supply.reserved[stream]
+        for slot, position in supply.present(stream).reached(front).items():
             source = supply.catalog.sources[slot]
             end = source.end(state["epochs"]) or source.epoch_at(position).stop
             fresh += max(end - position, 0) if source.weight_at(supply.count_in_force) else 0
@@ -37,7 +38,7 @@ def owed(state: Mapping[str, Any]) -> int:
 def settled(state: Mapping[str, Any]) -> int:
     """How many samples lie before each stream's first unused one."""
     first, *others = _firsts(state)
-    return max(dealt_in({"catalog": state["catalog"], "next": first, "lab_next": others}), 0)
+    return max(dealt_in({**state, "next": first, "lab_next": others, "reserved": ()}), 0)
 
 
 def least_epoch(state: Mapping[str, Any]) -> int:

@@ -25,7 +25,8 @@ _MOST_FILLING = 1 / 200
 def dealt_in(state: Mapping[str, Any]) -> int:
     """How many samples have been handed out or skipped. Weights and the batch size go by this."""
     in_labs = sum(each % STREAM_SPACE for each in state["lab_next"])
-    return int(state["next"] + in_labs - catalog.from_text(state["catalog"]).moved)
+    undealt = sum(state["reserved"]) + catalog.from_text(state["catalog"]).moved
+    return int(state["next"] + in_labs - undealt)
 
 
 class Supply:
@@ -38,13 +39,12 @@ class Supply:
         self.nexts: list[int] = [state["next"], *state["lab_next"]]
         """By stream."""
         self.streams = range(len(self.nexts))
+        self.reserved: list[int] = [*state["reserved"], *[0] * len(self.nexts)][: len(self.nexts)]
+        """How many positions before each of those are in `reserves`, and not dealt yet."""
+        self.dealt = dealt_in(state)
         self.has_new_phases = False
         self._ends: list[int | None] = []
         """Where the present phases end. It is empty until they have been looked at."""
-
-    @property
-    def dealt(self) -> int:
-        return dealt_in({"catalog": self._state["catalog"], **self.saved()})
 
     @property
     def batch_size(self) -> int:
@@ -58,17 +58,26 @@ class Supply:
         return [stream for stream in self.streams if stream not in given_up]
 
     def saved(self) -> dict[str, Any]:
-        return {"next": self.nexts[0], "lab_next": self.nexts[1:], "phases": self._state["phases"]}
+        fronts = {"next": self.nexts[0], "lab_next": self.nexts[1:], "reserved": [*self.reserved]}
+        return fronts | {"phases": self._state["phases"]}
 
     def has_fresh(self, stream: int) -> bool:
+        others = 0 if self.reserved[stream] else sum(self.reserved)
+        most = self._state["samples"]
+        return self.has_unreserved(stream) and (not most or self.dealt + others < most)
+
+    def has_unreserved(self, stream: int) -> bool:
+        """Whether its sources have samples past its front, even if the run is to end before."""
         if not self._ends:
             self._plan()
-        end, most = self._ends[stream], self._state["samples"]
-        return (end is None or self.nexts[stream] < end) and (not most or self.dealt < most)
+        return (end := self._ends[stream]) is None or self.nexts[stream] < end
 
     def weight(self, stream: int) -> float:
         """That of its sources together, or 0 if it has nothing fresh."""
         return self.present(stream).weight if self.has_fresh(stream) else 0.0
+
+    def share(self, stream: int) -> float:
+        return (own := self.weight(stream)) and own / math.fsum(map(self.weight, self.streams))
 
     def left_in_lap(self, stream: int) -> int:
         if not self.has_fresh(stream):
@@ -76,29 +85,60 @@ class Supply:
         position, most = self.nexts[stream], self._state["samples"]
         stop = self.order.lap(position)[1]
         left = min(stop, self._ends[stream] or stop) - position
-        return min(left, most - self.dealt) if most else left
+        return min(left, most - self.dealt - sum(self.reserved)) if most else left
 
     def take(self, stream: int, count: int) -> Span:
         """Up to so many batches. The stream must have some."""
-        size, left, dealt = self.batch_size, self.left_in_lap(stream), self.dealt
-        for changes in self.catalog.changes, [at for at, _ in self._state["ramp"]]:
-            if (coming := bisect.bisect(changes, dealt)) < len(changes):
-                count = min(count, -(-(changes[coming] - dealt) // size))
+        size, left, count = self.batch_size, self.left_in_lap(stream), self.until_change(count)
         start = self.nexts[stream]
         span = Span(start, size, min(count, left // size)) if left >= size else Span(start, left)
         self.move(stream, span.stop)
         return span
 
+    def until_change(self, count: int) -> int:
+        """So many batches, or as many as reach the next change of the weights or of their size."""
+        change = self._next_change()
+        return count if change is None else min(count, -((self.dealt - change) // self.batch_size))
+
     def move(self, stream: int, position: int) -> None:
+        self.dealt += position - self.nexts[stream]
         self.nexts[stream], self._ends = position, []
+
+    def reservable(self, stream: int) -> int:
+        """How many more samples would be dealt before anything changes, less a last batch."""
+        left = self.left_in_lap(stream) - self.batch_size
+        for end in filter(None, [self._next_change(), self._state["samples"]]):
+            left = min(left, int((end - self.dealt) * self.share(stream)) - self.reserved[stream])
+        return left
+
+    def reserve(self, stream: int, samples: int) -> int:
+        """Gives their start. They must be `reservable`, so no phase ends."""
+        self.nexts[stream] += samples
+        self.reserved[stream] += samples
+        return self.nexts[stream] - samples
+
+    def deal_reserved(self, stream: int, samples: int) -> None:
+        change = self._next_change()
+        self.reserved[stream] -= samples
+        self.dealt += samples
+        if change is not None and self.dealt >= change:
+            self._ends = []
+
+    def _next_change(self) -> int | None:
+        ramp, changes = self._state["ramp"], self.catalog.changes
+        coming = [at for at, _ in ramp[stage_at(ramp, self.dealt) + 1 :][:1]] if ramp else []
+        return min(coming + changes[bisect.bisect(changes, self.dealt) :][:1], default=None)
 
     def present(self, stream: int) -> Phase:
         texts = self._state["phases"]
         return phases.from_text(texts[phases.place_of(texts, self.nexts[stream])])
 
     def reached(self) -> dict[int, int]:
-        """By slot, each source's first position that was never handed out."""
-        each = (self.present(stream).reached(self.nexts[stream]) for stream in self.streams)
+        """By slot, how many of each source's positions were handed out.
+
+        Where there are reserves, that is right only to a few for each of them.
+        """
+        each = (self.present(at).reached(self.nexts[at] - self.reserved[at]) for at in self.streams)
         return {slot: position for own in each for slot, position in own.items()}
 
     @property
