@@ -15,6 +15,7 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.outbox import Outbox
 from tests.outer.lockstep import Lockstep
 from tests.outer.mixed_stories import MixedStory
+from tests.outer.reserve_stories import ReserveStory
 from tests.outer.stories import WILD, Story
 from tests.outer.tallies import NANS
 
@@ -37,6 +38,11 @@ def test_so_it_does_in_a_longer_run_of_more_workers(seed):
 @pytest.mark.parametrize("seed", range(60))
 def test_each_sample_of_a_changing_mixture_reaches_each_weight_once_and_stays_in_its_lab(seed):
     MixedStory(seed).play()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_so_it_does_while_the_workers_have_reserves(seed):
+    ReserveStory(seed).play()
 
 
 FAULTS = {
