@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from swarmfill.data.quarantine import survived
 from swarmfill.data.spans import MAX_CARRIED, Span, trimmed
 
 _SERIAL = operator.attrgetter("serial")
@@ -90,6 +91,10 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     def ahead(self) -> list[Span]:
         return self.between(self.first, self.end)
 
+    def reported(self) -> list[Span]:
+        """Its worker has survived these. A mark that nothing reads meanwhile is cleared only here."""
+        return [survived(s) if s.noted else s for s in self.between(0, self.first)]
+
     def unsent(self) -> int:
         """How far the reports are ahead of the part that is furthest behind."""
         return max(self.first - self.spans[0].serial, 0) if self.spans else 0
@@ -121,7 +126,7 @@ class Account(msgspec.Struct, array_like=True, gc=False):
 
     def uncarried(self) -> list[Span]:
         """The reported batches that must be dealt again if the lease ends, and who has them."""
-        spans = list(_short(self.between(0, self.first))) if self.carried else []
+        spans = list(_short(self.reported())) if self.carried else []
         if not spans:
             return []
         serials, counts = np.array([(span.serial, span.count) for span in spans]).T[:, :, None]

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.data.leases import Account
+from swarmfill.data.quarantine import is_watched
 from swarmfill.data.spans import Span
 
 _ROW, _LAG = np.dtype("<i8"), np.dtype("<i4")
@@ -61,7 +62,7 @@ class Ledger(Mapping[str, Account]):
         self._carried = table[:, 1:2] - lags
         self._open: dict[str, Account] = {}
         self._plain: dict[str, bytes] = {}
-        """Each account's spans with no record: their starts, sizes, counts and serials."""
+        """Each account's spans that are not watched: their starts, sizes, counts and serials."""
         self._noted: dict[str, list[Span]] = {}
         for name, text in self._texts.items():
             self._index(name, _decode(text))
@@ -118,15 +119,15 @@ class Ledger(Mapping[str, Account]):
         names = [name for name, row in self._rows.items() if row in rows] if rows else []
         return {name for name in (*names, *self._open) if self[name].unsent() > most}
 
-    def with_records(self) -> dict[str, list[Span]]:
-        """The spans that have one, by account and in order."""
-        if not (self._noted or any(s.noted for each in self._open.values() for s in each.spans)):
+    def watched(self) -> dict[str, list[Span]]:
+        """Those spans, by account and in order."""
+        if not (self._noted or any(_watched(each.spans) for each in self._open.values())):
             return {}
         used = self._used().tolist()
         for name, noted in self._noted.items():
             if noted[0].serial < used[self._rows[name]]:
                 self[name].forget_used()
-        opened = {name: [s for s in each.spans if s.noted] for name, each in self._open.items()}
+        opened = {name: _watched(each.spans) for name, each in self._open.items()}
         found = self._noted | opened
         return {name: found[name] for name in self._texts if found.get(name)}
 
@@ -154,7 +155,7 @@ class Ledger(Mapping[str, Account]):
             self._carried[rows, part] = np.maximum(self._carried[rows, part], counts)
 
     def close(self) -> tuple[dict[str, Any], NDArray[np.int64]]:
-        """Gives the state's values, and where the unused spans with no record start."""
+        """Gives the state's values, and where the unused spans start that are not watched."""
         if len(self._rows) != len(self._numbers) or len(self._rows) != len(self._texts):
             self._renumber()
         for name, account in self._open.items():
@@ -210,12 +211,16 @@ class Ledger(Mapping[str, Account]):
         self._index(name, account.spans)
 
     def _index(self, name: str, spans: Sequence[Span]) -> None:
-        plain = [n for s in spans if not s.noted for n in (s.start, s.size, s.count, s.serial)]
-        self._plain[name] = np.array(plain, _ROW).tobytes()
-        if len(plain) < 4 * len(spans):
-            self._noted[name] = [span for span in spans if span.noted]
+        if watched := _watched(spans):
+            self._noted[name], spans = watched, [span for span in spans if not is_watched(span)]
         else:
             self._noted.pop(name, None)
+        plain = [n for s in spans for n in (s.start, s.size, s.count, s.serial)]
+        self._plain[name] = np.array(plain, _ROW).tobytes()
+
+
+def _watched(spans: Sequence[Span]) -> list[Span]:
+    return [span for span in spans if span.noted and is_watched(span)]
 
 
 def _text(table: NDArray[Any]) -> str:

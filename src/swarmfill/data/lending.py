@@ -16,6 +16,7 @@ from swarmfill.data.hands import Screen, trusting
 from swarmfill.data.leases import Account, Lease, Origin
 from swarmfill.data.ledger import Ledger
 from swarmfill.data.pool import BatchPool
+from swarmfill.data.quarantine import is_watched
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.settling import Settlement
 from swarmfill.data.spans import Span
@@ -92,7 +93,7 @@ class Lender:
             yield self._open
         finally:
             self._open = None
-        noted = _with_records(accounts)
+        noted = _watched(accounts)
         values, plain = accounts.close()
         self._closed = accounts
         pool.commit(noted, plain, values)
@@ -152,7 +153,7 @@ class Lender:
                     continue
                 unsent, ahead = accounts.pop(name).uncarried(), account.ahead()
                 if name in held and not sync:
-                    unsent = account.between(0, account.first)
+                    unsent = account.reported()
                 if name in ruined:
                     settlement.tried(name, unsent, {}, Note(faulty=False), believed=believed)
                 elif name in held:
@@ -166,7 +167,7 @@ class Lender:
                     suspects, rest = _suspects(
                         pool, ahead, update, name, is_current and name in hung
                     )
-                    settlement.unheard(name, suspects)
+                    settlement.unheard(name, spans.joined(suspects, pool.lap_stop))
                     pool.put(rest)
                 else:
                     pool.put(ahead)
@@ -214,12 +215,12 @@ class Lender:
             if wants:
                 deal = Deal(pool, update, tuple(accounts), wants, screen)
                 pace = self._sampler.state["inner_steps"]
-                for name, hand in deal.hands(_with_records(accounts), pace, joiners, most).items():
+                for name, hand in deal.hands(_watched(accounts), pace, joiners, most).items():
                     accounts[name].add(hand)
 
 
-def _with_records(accounts: Ledger) -> list[Span]:
-    return [span for noted in accounts.with_records().values() for span in noted]
+def _watched(accounts: Ledger) -> list[Span]:
+    return [span for noted in accounts.watched().values() for span in noted]
 
 
 def _take_report(
@@ -236,8 +237,7 @@ def _take_report(
         return
     account.first = reached
     reported = account.spans[account.overlapping(first, reached)]
-    suspects = [s for s in reported if s.noted and (s.noted.lost or s.noted.missing)]
-    if report.notes or failure or suspects:
+    if report.notes or failure or any(map(is_watched, reported)):
         share, notes = account.between(first, reached), batch_notes.decode_notes(report.notes)
         account.rewrite(
             first, reached, settlement.tried(name, share, notes, failure, believed=believed)
@@ -274,7 +274,7 @@ def _count_deaths(
     hung: Collection[str],
 ) -> None:
     """A batch that is lent again may still be blamed for the death of its earlier holder."""
-    noted = accounts.with_records() if settlement.awaits_workers else {}
+    noted = accounts.watched() if settlement.awaits_workers else {}
     places = [
         (accounts[name].spans, at)
         for name, own in noted.items()
@@ -291,7 +291,7 @@ def _end_dangerous_leases(
     pool: BatchPool, accounts: Ledger, banned: frozenset[int], alone: bool
 ) -> None:
     """Ends each lease with a batch ahead that would not be dealt now. That costs only time."""
-    out = (*pool.quarantine, *_with_records(accounts))
+    out = (*pool.quarantine, *_watched(accounts))
     feared = [s for s in out if s.record.raised or (alone and s.record.spared)]
     samples = banned.union(*map(pool.order.samples, feared))
     for name, account in list(accounts.items()) if samples else ():

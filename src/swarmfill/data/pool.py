@@ -7,6 +7,7 @@ import functools
 import itertools
 import logging
 import math
+import operator
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -27,6 +28,7 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 _MAX_ASIDE = 1024
 """Beyond so many batches, the earliest have their last try before their epoch's end."""
 _FRESH_PER_SHORT = 32
+_START = operator.attrgetter("start")
 _NO_STARTS = np.empty(0, np.int64)
 
 
@@ -52,7 +54,7 @@ class BatchPool:
         self._passed_over: int = state["passed_over"]
         self._returned = [texts[::-1] for texts in self._by_stream(state["returned"])]
         self._aside = self._by_stream(state["aside"])
-        self._sorted = True
+        self._sorted, self._checked = True, 0
         self._alone = False
         self._dangerous: list[Span] = []
         self._dangerous_epochs: list[int] = []
@@ -67,7 +69,7 @@ class BatchPool:
     ) -> None:
         """Writes the state in one call, since the trainer may ask for the epoch at any moment.
 
-        `lent` are the spans in leases that have a record, and `plain` are the starts of the rest.
+        `lent` are the spans in leases that are watched, and `plain` are the starts of the rest.
         `leases` has the state's other values that change with those.
         """
         self._release_outdated()
@@ -119,9 +121,14 @@ class BatchPool:
 
     def is_pressing(self, span: Span) -> bool:
         """Whether its epoch has no fresh batch left."""
-        stream = self.stream_of(span)
-        has_left = self.order.lap(span.start)[1] <= self.supply.nexts[stream]
-        return has_left or not self.has_fresh(stream)
+        return span.start < self._fresh_from(self.stream_of(span))
+
+    def lap_stop(self, span: Span) -> int:
+        return self.order.lap(span.start)[1]
+
+    def _fresh_from(self, stream: int) -> float:
+        """Where the stream's present lap begins, if it has any fresh batch."""
+        return self.order.lap(self.supply.nexts[stream])[0] if self.has_fresh(stream) else math.inf
 
     def has_fresh(self, stream: int = 0) -> bool:
         return self.supply.has_fresh(stream)
@@ -132,8 +139,8 @@ class BatchPool:
         found = [position % STREAM_SPACE - reserved for position, reserved in pairs]
         for stream, texts in enumerate(zip(self._returned, self._aside, strict=True)):
             found[stream] -= sum(map(spans.samples_in, itertools.chain(*texts)))
-        for span in self.quarantine:
-            found[self.stream_of(span)] -= span.size * span.count
+        for stream, own in enumerate(self.by_stream(self.quarantine)):
+            found[stream] -= sum(span.size * span.count for span in own)
         return found
 
     def put(self, returned: Iterable[Span]) -> None:
@@ -229,19 +236,25 @@ class BatchPool:
         """
         self._note_dangerous(lent)
         # Halves that were tried at once could end every worker that is left.
-        out = (*lent, *(span for span in self.quarantine if span.record.missing))
+        out = (*lent, *(span for span in self.quarantine if span.noted and span.noted.missing))
         half_is_out = any(quarantine.is_deadly_half(span.record) for span in out)
         candidates, self.quarantine = self.quarantine, []
         ready, unscreened = [], []
-        for span in sorted(candidates, key=lambda span: span.start):
-            record = span.record
-            pressing = record.lost == 1 and self.is_pressing(span)  # No other wait asks.
-            waits = self.health.waits(record, self.step, self._alone, pressing, pace)
-            waits = waits or (bool(unread) and self.stream_of(span) in unread)
-            if waits or not self.order.exists(span.start) or (wary and record.missing):
-                self.quarantine.append(span)
-            elif not record.without or self.order.samples(span):
-                unscreened.append(span)
+        for stream, own in enumerate(self.by_stream(candidates)):
+            if stream in unread or not own:
+                self.quarantine += own
+                continue
+            fresh_from, all_exist = self._fresh_from(stream), self.order.exists(own[-1].start)
+            for span in own:
+                record, pressing = span.record, span.start < fresh_from
+                waits = self.health.waits(record, self.step, self._alone, pressing, pace)
+                is_beyond = not (all_exist or self.order.exists(span.start))
+                if waits or is_beyond or (wary and record.missing):
+                    self.quarantine.append(span)
+                elif not record.without or self.order.samples(span):
+                    unscreened.append(span)
+        if not (self.banned or self._dangerous):
+            return sorted(unscreened, key=lambda span: not span.record.owed)
         # Those that are owed come first, since others may add samples to them.
         for span in sorted(unscreened, key=lambda span: not span.record.owed):
             is_half = quarantine.is_deadly_half(span.record)
@@ -314,8 +327,16 @@ class BatchPool:
 
     def _release_outdated(self) -> None:
         """Reserves run out before a change, unless their lab is slow or away."""
-        while any(self.supply.reserved) and (outdated := self.reserves.release(True)):
-            self.put(outdated)
+        while any(self.supply.reserved) and self._checked != (plans := self.supply.plans):
+            self._checked = plans
+            self.put(self.reserves.release(only_outdated=True))
+
+    def by_stream(self, some: Iterable[Span]) -> list[list[Span]]:
+        """Each stream's, by their starts."""
+        ordered = sorted(some, key=_START)
+        starts = (stream * STREAM_SPACE for stream in self.supply.streams[1:])
+        edges = [0, *(bisect.bisect_left(ordered, at, key=_START) for at in starts), len(ordered)]
+        return [ordered[first:stop] for first, stop in itertools.pairwise(edges)]
 
     def _by_stream(self, texts: list[str]) -> list[list[str]]:
         keys = (spans.key_of(stream * STREAM_SPACE) for stream in self.supply.streams[1:])

@@ -51,6 +51,12 @@ def is_dangerous(record: Record) -> bool:
     return record.spared or record.strikes >= SURE_STRIKES or len(record.missing) > 1
 
 
+def is_watched(span: Span) -> bool:
+    """Whether its record bears on other batches while it is lent. One death's does not."""
+    record = span.noted
+    return record is not None and bool(record.missing or record.owed or is_dangerous(record))
+
+
 def is_deadly_half(record: Record) -> bool:
     return record.half and record.lost > 1
 

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -140,6 +140,23 @@ def trimmed(carried: bytes) -> bytes:
 
 def total(spans: Iterable[Span]) -> int:
     return sum(span.count for span in spans)
+
+
+def joined(spans: Iterable[Span], ends: Callable[[Span], int]) -> list[Span]:
+    """Plain neighbors become one, unless the first `ends` there. The rest stay in their order."""
+    found: list[Span] = []
+    by_stop: dict[tuple[int, int], int] = {}
+    for span in spans:
+        is_plain = not (span.carried or span.noted)
+        at = by_stop.pop((span.start, span.size), None) if is_plain else None
+        if at is not None and ends(found[at]) > span.start:
+            found[at] = replace(found[at], count=found[at].count + span.count)
+        else:
+            at = len(found)
+            found.append(span)
+        if is_plain:
+            by_stop[span.stop, span.size] = at
+    return found
 
 
 def divided(spans: Iterable[Span], counts: Iterable[int]) -> Iterator[list[Span]]:

@@ -42,7 +42,7 @@ class Supply:
         self.reserved: list[int] = [*state["reserved"], *[0] * len(self.nexts)][: len(self.nexts)]
         """How many positions before each of those are in `reserves`, and not dealt yet."""
         self.dealt = dealt_in(state)
-        self.has_new_phases = False
+        self.has_new_phases, self._plans = False, 0
         self._ends: list[int | None] = []
         """Where the present phases end. It is empty until they have been looked at."""
 
@@ -50,6 +50,12 @@ class Supply:
     def batch_size(self) -> int:
         ramp = self._state["ramp"]
         return int(ramp[stage_at(ramp, self.dealt)][1] if ramp else self._state["batch_size"])
+
+    @property
+    def plans(self) -> int:
+        """A count that rises whenever a lap, the weights or the batch size may have changed."""
+        self.has_unreserved(0)
+        return self._plans
 
     @property
     def awaited(self) -> list[int]:
@@ -185,7 +191,7 @@ class Supply:
             ends = [self._end_under(stream, stage) for stream in self.streams]
             if any((end := ends[at]) is None or self.nexts[at] < end for at in awaited):
                 break
-        self._ends = ends
+        self._ends, self._plans = ends, self._plans + 1
 
     def _end_under(self, stream: int, stage: int) -> int | None:
         """Gives the stream a phase for those weights, unless it has one with samples left."""
