@@ -34,6 +34,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import handover
 from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, start, start_voters
 from tests.cli.handovers import run as run
+from tests.cli.releases import copy_as_next
 from tests.cli.site import eventually
 from tests.start.voters import StoredVoter
 
@@ -43,13 +44,7 @@ command = importlib.import_module("swarmfill.cli.handover")
 @pytest.fixture(scope="module")
 def next_release(tmp_path_factory):
     """The command of a Python in which three protocols have the version 99."""
-    folder = tmp_path_factory.mktemp("release")
-    skipped = shutil.ignore_patterns("lab", "torch", "link.*.pyc")
-    shutil.copytree(Path(swarmfill.__file__).parent, folder / "swarmfill", ignore=skipped)
-    link = folder / "swarmfill/net/link.py"
-    text, count = re.subn(r'b"SF\\x..([GTS])"', r'b"SF\\x63\1"', link.read_text())
-    assert count == 3
-    link.write_text(text)
+    folder = copy_as_next(tmp_path_factory.mktemp("release"), "lab", "torch")
     return ["env", f"PYTHONPATH={folder}", sys.executable]
 
 

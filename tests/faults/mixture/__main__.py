@@ -19,6 +19,7 @@ from pathlib import Path
 import psutil
 
 from swarmfill.net.authority import throwaway_run
+from tests.faults import recording
 from tests.faults.mixture import judge, life
 from tests.ports import free_address
 
@@ -127,14 +128,8 @@ def main(folder):
         run.play()
     finally:
         run.kill(*run.processes)
-    print("Each sample reached each part once:", judge.judge(rows := judge.read(folder), SKIP))
-    for forged in judge.forgeries(rows):
-        try:
-            judge.judge(forged, SKIP)
-        except AssertionError as error:
-            print("A forged record is refused:", error)
-        else:
-            sys.exit("The judge has missed a forged fault.")
+    print("Each sample reached each part once:", judge.judge(rows := recording.read(folder), SKIP))
+    recording.require_refused(lambda forged: judge.judge(forged, SKIP), judge.forgeries(rows))
 
 
 main(Path(sys.argv[1]).resolve())

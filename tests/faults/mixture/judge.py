@@ -1,15 +1,9 @@
 """Proves from a recorded run's sums that each sample reached each part once."""
 
 import collections
-import json
 
-from tests.faults.mixture.life import DATA, PARTS, SAMPLES
-
-
-def read(folder):
-    """A killed worker's last line may be cut short."""
-    texts = (path.read_text() for path in sorted(folder.glob("*.jsonl")))
-    return [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
+from tests.faults.mixture.life import DATA, SAMPLES
+from tests.faults.recording import PARTS, forged, steps
 
 
 def judge(rows, skip):
@@ -33,7 +27,7 @@ def judge(rows, skip):
     followed = dict.fromkeys(i for sync in undone for i, _ in sync["counts"] if i not in before)
     assert len(followed) > skip, "the undone run was too short to show the skip"
     assert not parts[0].keys() & list(followed)[:skip], "a skipped sample was trained on"
-    gone = [name for each in _steps(rows).values() for name in each["gone"]]
+    gone = [name for each in steps(rows).values() for name in each["gone"]]
     return {
         "syncs": len(kept),
         "trained": len(parts[0]),
@@ -42,19 +36,11 @@ def judge(rows, skip):
     }
 
 
-def _steps(rows):
-    steps = {}
-    for each in (each for each in rows if each["kind"] == "step"):
-        first = steps.setdefault((each["run"], each["step"]), each)
-        assert first | {"name": ""} == each | {"name": ""}, "two workers differ at one step"
-    return dict(sorted(steps.items()))
-
-
 def _history(rows):
     """The syncs that the final weights hold, and those that the restore undid."""
     (restored,) = (each["syncs"] for each in rows if each["kind"] == "founds" and each["run"] == 2)
     kept, undone = [], []
-    for (run, _), step in _steps(rows).items():
+    for (run, _), step in steps(rows).items():
         for sync in step["syncs"]:
             (undone if run == 1 and sync["number"] >= restored else kept).append(sync)
     return kept, undone
@@ -62,13 +48,6 @@ def _history(rows):
 
 def forgeries(rows):
     """Records with one fault each, which `judge` must refuse."""
-
-    def forged(change):
-        copy = json.loads(json.dumps(rows))
-        for each in (each for each in copy if each["kind"] == "step"):
-            for sync in each["syncs"]:
-                change(sync)
-        return copy
 
     kept, _ = _history(rows)
     full = next(each for each in kept[len(kept) // 4 :] if each["counts"])
@@ -86,4 +65,4 @@ def forgeries(rows):
     def from_another_lab(sync):
         sync["offers"] = ["lima/a"]
 
-    return map(forged, (twice, in_one_part_less, lost, from_another_lab))
+    return (forged(rows, each) for each in (twice, in_one_part_less, lost, from_another_lab))

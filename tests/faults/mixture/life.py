@@ -1,29 +1,17 @@
-"""One recorded life of a trainer or a holder, in a run on a mixture.
-
-Each part of the model has one quantizer block for each sample, which only that sample moves, and by
-exactly 1. So each sum that the group applies says which samples it holds, whatever the
-sampler believes.
-"""
+"""One recorded life of a trainer or a holder, in a run on a mixture."""
 
 import contextlib
-import json
-import logging
-import os
 import sys
 import time
 
-import numpy as np
 import torch
-import xxhash
 
 import swarmfill
 import swarmfill.cli
 from swarmfill import Sampler, Source
-from swarmfill.outer.state import OuterState
-from swarmfill.torch import StreamingDiLoCo
-from swarmfill.updates import quantized
+from tests.faults import recording
 
-PARTS, INNER_STEPS, BLOCK, BATCH = 4, 12, 64, 4
+INNER_STEPS, BATCH = 12, 4
 DATA = {"web": range(3000), "code": range(3000, 4200), "clinical": range(4200, 5200)}
 DATA["anneal"] = range(5200, 5700)
 SAMPLES, WEIGHTS_CHANGE_AT, FIRST_CODE = 5700, 1800, 1000
@@ -40,24 +28,13 @@ def sources(handed_over):
 
 
 def build(handed_over):
-    model = torch.nn.ParameterList([torch.zeros(PARTS, SAMPLES, BLOCK)])
-    sampler = Sampler(sources(handed_over), BATCH)
-    optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
-    terms = {"inner_steps": INNER_STEPS, "parts": PARTS, "precision": torch.float32}
-    return model[0], StreamingDiLoCo(model, optimizer, sampler=sampler, **terms)
+    return recording.build(Sampler(sources(handed_over), BATCH), SAMPLES, INNER_STEPS)
 
 
 def live(folder, name, settings, run, orders, skip):
     """`run` is 0 at first, 1 after the handover and 2 after the restore."""
-    file = os.open(folder / f"{os.getpid()}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    logging.basicConfig(level=logging.INFO, filename=folder / f"{os.getpid()}.log")
-
-    def record(kind, **facts):
-        os.write(
-            file, json.dumps({"kind": kind, "name": name, "run": run, **facts}).encode() + b"\n"
-        )
-
-    _record_sums(record)
+    record = recording.recorder(folder, name=name, run=run)
+    recording.record_sums(record, SAMPLES)
     if name.endswith("holder"):
         sys.argv = ["swarmfill", "hold", "--config", str(settings)]
         swarmfill.cli.main()
@@ -81,8 +58,7 @@ def _train(folder, config, run, orders, skip, record):
         for batch in worker.batches(
             {name: DATA[name][:length] for name, length in lengths.items()}
         ):
-            tally.grad = torch.zeros_like(tally)
-            tally.grad[:, batch] = 1
+            recording.train_on(tally, batch)
             time.sleep(0.1 if worker.samples_used < orders.slow_from else 1.5)
             record("batch", samples=batch.tolist(), used=worker.samples_used)
             worker.commit()
@@ -91,33 +67,3 @@ def _train(folder, config, run, orders, skip, record):
                 worker.save(checkpoint)
                 orders.saves = False
         record("ends", skipped=replica.sampler.skipped, used=worker.samples_used)
-
-
-def _record_sums(record):
-    apply = OuterState.apply
-
-    def recorded(outer, update, *more):
-        outcome = apply(outer, update, *more)
-        if not update.partial:
-            syncs = [_held_by(outer, update, *each) for each in enumerate(outcome.syncs)]
-            state = xxhash.xxh3_64_hexdigest(json.dumps(outer.dealer._sampler.state).encode())
-            record("step", step=update.step, syncs=syncs, sampler=state, gone=update.departed)
-        return outcome
-
-    OuterState.apply = recorded
-
-
-def _held_by(outer, update, at, sync):
-    """Every commit weighs 1, so every offer weighs a round."""
-    sums = np.zeros(SAMPLES)
-    if sync.counted:
-        total = update.payload[at * outer.offer_bytes : (at + 1) * outer.offer_bytes]
-        values = quantized.decode(total, update.reduction)[: SAMPLES * BLOCK]
-        sums = values.reshape(SAMPLES, BLOCK).mean(axis=1) / INNER_STEPS
-    counts = np.rint(sums).astype(int)
-    return {
-        "number": sync.number,
-        "offers": sorted(sync.counted),
-        "counts": [[int(index), int(counts[index])] for index in np.flatnonzero(counts)],
-        "noise": round(float(np.abs(sums - counts).max()), 2),
-    }
