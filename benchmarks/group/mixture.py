@@ -9,6 +9,7 @@ import collections
 import random
 
 from swarmfill import Sampler, Source
+from swarmfill.data.shuffle import WINDOW
 from tests.data.labs import Labs, shares
 
 WEIGHTS = {"web": 0.6, "code": 0.25, "clinical": 0.1, "law": 0.05}
@@ -37,34 +38,30 @@ def worst_share(size, labs_speed):
     return max(miss for miss, _ in misses), max(miss / weight for miss, weight in misses)
 
 
-def reads(block, weights, rounds=300, deaths=0):
-    """The samples in the blocks that eight of 160 workers open, for each that they use.
+def reads(block, weights, deaths, rounds=300):
+    """The samples in the windows that 16 of 160 workers open, for each that they use.
 
-    A worker keeps its last eight blocks of each source. The first third of the rounds is left out.
+    A worker keeps its last two windows of each source. The first third of the rounds is left out.
     """
-    dice, sources = (
-        random.Random(0),
-        {f"s{n}": Source(10**10, weight=w) for n, w in enumerate(weights)},
-    )
-    sampler = Sampler(sources, 64, block=block)
+    sources = {f"s{n}": Source(10**10, weight=each) for n, each in enumerate(weights)}
+    dice, sampler, window = random.Random(0), Sampler(sources, 64, block=block), WINDOW * block
     group = Labs(sampler, {str(n): 10 * dice.uniform(0.6, 1) for n in range(160)})
     kept, opened, used = collections.defaultdict(dict), 0, 0
     for step in range(10 * rounds):
         opened, used = (0, 0) if step == 10 * rounds // 3 else (opened, used)
-        before = {str(n): group.lender.lease(str(n)) for n in range(8)}
-        gone = dice.sample([*group.speeds][8:], dice.random() < deaths / 10)
+        before = {str(n): group.lender.lease(str(n)) for n in range(16)}
+        gone = dice.sample([*group.speeds][16:], dice.random() < deaths / 10)
         group.speeds |= {f"{name}+": group.speeds[name] for name in gone}
         group.run(1, gone)
         for name, lease in before.items():
             for batch in map(lease.batch, range(lease.first, group.lender.lease(name).first)):
                 used += batch.size
-                for source, index in map(
-                    sampler.order.catalog.located, sampler.order.samples(batch)
-                ):
-                    own = kept[name, source]
-                    opened += own.pop(index // block, block)
-                    own[index // block] = 0
-                    if len(own) > 8:
+                phase = sampler.order.phase(batch.start)
+                for slot, first, _ in phase.split(batch.start, batch.stop):
+                    own = kept[name, slot]
+                    opened += own.pop(first // window, window)
+                    own[first // window] = 0
+                    if len(own) > 2:
                         del own[next(iter(own))]
     return opened / used
 
@@ -80,4 +77,4 @@ if __name__ == "__main__":
     cases += (25_000, [1], 0.02), (25_000, [1], 1), (25_000, three, 0), (25_000, ten, 0)
     for block, weights, deaths in cases:
         case = f"blocks of {block} in {len(weights)} sources, {deaths} deaths a round"
-        print(f"160 workers, {case}: {reads(block, weights, deaths=deaths):.1f} times what is used")
+        print(f"160 workers, {case}: {reads(block, weights, deaths):.1f} times what is used")

@@ -17,6 +17,7 @@ import time
 
 from swarmfill import Sampler, Source, Update
 from swarmfill.data.lending import Lender, Report
+from swarmfill.group.events import IN_ORDER
 from swarmfill.outer import notes
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Entry, Header
@@ -90,14 +91,23 @@ class Group:
         header = Header((entry,), 1, *timing, pending=True, trained_to=200_000 + self.step, **terms)
         return notes.encoded(header, None, None)
 
-    def sync(self, deaths=0):
+    def sync(self, deaths=0, in_order=False):
         """Gives its time and the sampler's, in milliseconds."""
         size, dead = len(self.speeds), tuple(self.speeds)[::4][:deaths]
         self.speeds = {name: each for name, each in self.speeds.items() if name not in dead}
         names, said = tuple(self.speeds), dict(enumerate(map(self.note, self.speeds)))
         payload = bytes(self.outer.offer_bytes)
         update = Update(
-            self.step, names, 1, payload, (), tuple(said), size, notes=said, departed=dead
+            self.step,
+            names,
+            1,
+            payload,
+            (),
+            tuple(said),
+            size,
+            notes=said,
+            departed=dead,
+            farewells=dict.fromkeys(dead * in_order, IN_ORDER),
         )
         began = time.process_time()
         self.outer.touches(update)

@@ -1,0 +1,27 @@
+"""Instances send streaming's notes to one member's outer state, and go after about five rounds.
+
+One in twenty dies, which is still more often than the machines of any real fleet.
+"""
+
+import itertools
+from types import SimpleNamespace
+
+from benchmarks.group.sampler import LABS, Group
+from swarmfill.state import codec
+
+SIZE, AT_ONCE = 40, 2
+
+
+def play(_folder):
+    """Yields after each instance a function that gives the sizes."""
+    group = Group(SIZE, SimpleNamespace(parts=4, sources=3, samples=10**8))
+
+    def sizes():
+        states = {"the sampler's state": group.sampler, "the outer state's values": group.outer}
+        return {f"bytes of {x}": len(codec.encode(each.state_dict())) for x, each in states.items()}
+
+    for number in itertools.count():
+        group.speeds[f"lab{number % LABS}/spot+{number:016x}"] = 1
+        if number % AT_ONCE:
+            group.sync(AT_ONCE, in_order=number % 40 > 1)
+        yield sizes
