@@ -1,4 +1,4 @@
-"""With blocks, each worker goes on where it was reading, and no promise of the sampler's suffers."""
+"""With blocks, each worker goes on where it was reading, and every promise still holds."""
 
 import collections
 import random
@@ -6,8 +6,10 @@ import random
 import pytest
 
 from swarmfill import Sampler, Source
+from swarmfill.group.events import IN_ORDER
 from tests.data.labs import Labs, RecordingLabs
 from tests.data.updates import step_of
+from tests.outer.lockstep import Lockstep
 
 BLOCK = 200
 SPEEDS = {f"{'ab'[n % 2]}/{n}": 20 + 3 * n for n in range(8)}
@@ -41,6 +43,24 @@ def test_a_worker_opens_less_than_twice_what_it_uses():
         group.run(1)
         read.update(coming(group, "a/0"))
     assert len({index // BLOCK for index in read}) * BLOCK < 2 * len(read)
+
+
+def test_a_joiners_first_lease_lies_in_eight_blocks_however_many_have_just_left():
+    group = Lockstep(Sampler(10**5, 2, block=60), "abcdefgh")
+    for _ in range(80):
+        group.sync()
+    for turn in range(8):
+        going = dict.fromkeys([*group.players][:3], IN_ORDER)
+        group.join(*(names := [f"{turn}{each}" for each in "xyz"]))
+        group.sync(going=going)
+        for name in names:
+            batches = group.state.dealer.hand(name).lease.spans
+            blocks = {
+                index // 60 for each in batches for index in group.sampler.order.samples(each)
+            }
+            assert 0 < len(blocks) <= 8
+        for _ in range(15):
+            group.sync()
 
 
 def test_a_joiner_goes_on_where_a_departed_worker_was_reading():

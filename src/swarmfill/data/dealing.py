@@ -41,6 +41,7 @@ class Deal:
             for stream, checkers in enumerate(self._checkers)
         ]
         self._refill = min(wants.values())
+        self._joiners: Collection[str] = ()
         self._reserving: set[int] = set()
         """The streams whose fresh batches come from each worker's own reserve."""
 
@@ -49,7 +50,7 @@ class Deal:
     ) -> dict[str, list[Span]]:
         """Each of the `joiners` begins with a fresh batch. `most` is the length of a full lease."""
         pool, hands, streams = self._pool, self._hands, self._streams
-        leases = most * len(self._holders)
+        leases, self._joiners = most * len(self._holders), joiners
         balance = self._without_the_held() if len(streams) > 1 else None
         self._reserving = {
             stream
@@ -107,7 +108,9 @@ class Deal:
     def _deal_plain(self, stream: int, room: dict[str, int]) -> None:
         pool, hands = self._pool, self._hands
         if stream in self._reserving:
-            room = hands.deal_evenly(pool.take_returned(sum(room.values()), stream), room)
+            # A joiner has no shard at hand, and returned batches lie in many.
+            settled = {name: count for name, count in room.items() if name not in self._joiners}
+            room |= hands.deal_evenly(pool.take_returned(sum(settled.values()), stream), settled)
             for name, count in room.items():
                 room[name] -= hands.give(name, pool.take_fresh(count, stream, name))
         if wanted := sum(room.values()):

@@ -92,7 +92,7 @@ class Account(msgspec.Struct, array_like=True, gc=False):
         return self.between(self.first, self.end)
 
     def reported(self) -> list[Span]:
-        """Its worker has survived these. A mark that nothing reads meanwhile is cleared only here."""
+        """Its worker has survived these. A mark that is not watched is cleared only here."""
         return [survived(s) if s.noted else s for s in self.between(0, self.first)]
 
     def unsent(self) -> int:
