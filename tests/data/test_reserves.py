@@ -2,6 +2,7 @@
 
 import collections
 import random
+import statistics
 
 import pytest
 
@@ -45,10 +46,11 @@ def test_a_worker_opens_less_than_twice_what_it_uses():
     assert len({index // BLOCK for index in read}) * BLOCK < 2 * len(read)
 
 
-def test_a_joiners_first_lease_lies_in_eight_blocks_however_many_have_just_left():
+def test_a_joiners_first_lease_lies_in_few_blocks_although_others_have_just_left():
     group = Lockstep(Sampler(10**5, 2, block=60), "abcdefgh")
     for _ in range(80):
         group.sync()
+    counts = []
     for turn in range(8):
         going = dict.fromkeys([*group.players][:3], IN_ORDER)
         group.join(*(names := [f"{turn}{each}" for each in "xyz"]))
@@ -58,9 +60,10 @@ def test_a_joiners_first_lease_lies_in_eight_blocks_however_many_have_just_left(
             blocks = {
                 index // 60 for each in batches for index in group.sampler.order.samples(each)
             }
-            assert 0 < len(blocks) <= 8
+            counts.append(len(blocks))
         for _ in range(15):
             group.sync()
+    assert max(counts) <= 8 and statistics.median(counts) == 4
 
 
 def test_a_joiner_goes_on_where_a_departed_worker_was_reading():
@@ -70,6 +73,27 @@ def test_a_joiner_goes_on_where_a_departed_worker_was_reading():
     assert len({index // BLOCK for index in coming(group, "a/new")}) <= 8
     group.run(60)
     assert "a/0" not in group.sampler.state["reserves"]
+
+
+def test_few_workers_read_a_dead_ones_blocks():
+    (group := Labs(Sampler(10**6, 2, block=BLOCK), dict.fromkeys(map(str, range(40)), 9))).run(30)
+    suspects, readers = {*coming(group, "0")}, set()
+    group.run(1, departed=["0"])
+    for _ in range(30):
+        group.run(1)
+        readers.update(name for name in group.speeds if suspects.intersection(coming(group, name)))
+    assert 2 <= len(readers) <= 8
+
+
+def test_a_deadly_sample_costs_few_workers_and_only_its_own_batch():
+    group, deaths = with_reserves(Sampler(60_000, 2, block=BLOCK)), 0
+    deadly = coming(group, "a/0")[-1]
+    while not group.sampler.done:
+        dead = [x for x, speed in group.speeds.items() if deadly in coming(group, x)[: 2 * speed]]
+        group.speeds |= {f"{name}+": group.speeds[name] for name in dead}
+        group.run(1, dead)
+        deaths += len(dead)
+    assert deaths <= 7 and group.sampler.skipped == 2 == 60_000 - len({*group.seen})
 
 
 @pytest.mark.parametrize("samples", [None, 60_001])

@@ -41,7 +41,6 @@ class Deal:
             for stream, checkers in enumerate(self._checkers)
         ]
         self._refill = min(wants.values())
-        self._joiners: Collection[str] = ()
         self._reserving: set[int] = set()
         """The streams whose fresh batches come from each worker's own reserve."""
 
@@ -50,7 +49,7 @@ class Deal:
     ) -> dict[str, list[Span]]:
         """Each of the `joiners` begins with a fresh batch. `most` is the length of a full lease."""
         pool, hands, streams = self._pool, self._hands, self._streams
-        leases, self._joiners = most * len(self._holders), joiners
+        leases = most * len(self._holders)
         balance = self._without_the_held() if len(streams) > 1 else None
         self._reserving = {
             stream
@@ -108,9 +107,7 @@ class Deal:
     def _deal_plain(self, stream: int, room: dict[str, int]) -> None:
         pool, hands = self._pool, self._hands
         if stream in self._reserving:
-            # A joiner has no shard at hand, and returned batches lie in many.
-            settled = {name: count for name, count in room.items() if name not in self._joiners}
-            room |= hands.deal_evenly(pool.take_returned(sum(settled.values()), stream), settled)
+            room = hands.deal_evenly(pool.take_returned(sum(room.values()), stream), room)
             for name, count in room.items():
                 room[name] -= hands.give(name, pool.take_fresh(count, stream, name))
         if wanted := sum(room.values()):
@@ -119,9 +116,11 @@ class Deal:
     def _deal_again(self, stream: int, ready: Sequence[Span]) -> None:
         """Deals the quarantine's `ready` batches, and puts back those that nobody takes."""
         pool, hands, checkers = self._pool, self._hands, self._checkers[stream]
-        suspects, held, pressing, others = (list[Span]() for _ in range(4))
+        once, suspects, held, pressing, others = (list[Span]() for _ in range(5))
         for span in ready:
-            if span.record.lost:
+            if span.record.strikes == 1 and stream in self._reserving:
+                once.append(span)  # Each worker that gets any must read their blocks.
+            elif span.record.lost:
                 suspects.append(span)
             elif quarantine.held_size(span):
                 (pressing if pool.is_pressing(span) else held).append(span)
@@ -130,7 +129,9 @@ class Deal:
         takers = self._takers[stream]
         pool.put(hands.deal_held(pressing, checkers.last, checkers.held, takers))
         pool.put(hands.deal_held(held, checkers.usual, checkers.held, takers))
-        pool.put(hands.deal_suspects(suspects, self._witnesses(stream), takers))
+        witnesses = self._witnesses(stream)
+        pool.put(hands.deal_suspects(suspects, witnesses, takers))
+        pool.put(hands.deal_suspects(once, witnesses, takers, ways=2))
         pool.put(hands.deal_failed(others, takers.difference(checkers.held)))
 
     def _witnesses(self, stream: int) -> set[str]:

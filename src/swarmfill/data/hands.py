@@ -64,10 +64,17 @@ class Hands:
         return hand
 
     def deal_suspects(
-        self, suspects: Sequence[Span], witnesses: Collection[str], takers: Collection[str]
+        self,
+        suspects: Sequence[Span],
+        witnesses: Collection[str],
+        takers: Collection[str],
+        ways: int | None = None,
     ) -> list[Span]:
-        """Spreads batches that have lost a worker over all witnesses, so that the culprit shows."""
-        each = -(-spans.total(suspects) // max(len(witnesses), 1))
+        """Spreads batches that have lost a worker over all witnesses, so that the culprit shows.
+
+        With `ways`, it needs only so many of them.
+        """
+        each = -(-spans.total(suspects) // max(min(len(witnesses), ways or len(witnesses)), 1))
         room = {name: min(n, each) for name, n in self.room(takers).items() if name in witnesses}
         return self._deal_in_turn(suspects, room, each)
 
