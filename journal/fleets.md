@@ -60,7 +60,7 @@ An instance that is a member passes a handover's motion on like any other, so an
 
 ## What 87b1b0e9 makes of them
 
-This was run once against a build of that commit, under an authority and a lab that it had made.
+This was run twice, the second time also with pools of observers, against a build of that commit, under an authority and a lab that it had made.
 
 | case | result |
 | --- | --- |
@@ -80,21 +80,29 @@ No metric has a label for a departed worker. Two tables did grow:
 - The sampler, and so every checkpoint, kept the members of each earlier run, since no update says that those have departed. Reading the code had missed that. Streaming's seeded stories showed
   it once every worker had a new name: after 9,395 instances and many restores, the state held 341 departed names. It now holds 20 at most in the same story.
 
-No single run had 100,000 instances. The four longest stories had 22,602 together.
+`python -m tests.faults.turnover LAYER 100000` then put 100,000 instances through one run of each layer, and took 20 looks. A real trainer for each would take days, so each layer has stand-ins for the others.
+
+| layer | what an instance does | measured | the most in the first quarter | in the rest |
+| --- | --- | --- | --- | --- |
+| `links` | It signs itself a real certificate, follows a real worker's run, opens a pull and hangs up. | Bytes of `status --json` | 15,553 | 16,900 |
+| | | Bytes of the metrics | 6,748 | 6,750 |
+| | | The sidecar's memory, in MB | 91.2 | 93.3 |
+
+When two of every five workers died in each round, the sampler's state levelled off at about 330 KB. When workers lived for less than a lease, it grew, and sound batches were given up after 16 deaths each. No run trains that way.
 
 ## A recorded run
 
-Real streaming workers ran on one host over loopback, on 11 busy cores, with 12 stages of a tiny model, steps of 1 s and one host name for all neighbors. Three stable holders and an observer ran beside them.
-Each recorded its batches and every update, and each sum was decoded into the samples that it held. It was run once at this size, and once with 8 workers.
+`python -m tests.faults.fleet FOLDER` runs real streaming workers over loopback, with a tiny model and steps of 1 s, beside three stable holders and an observer. Each records its batches and every update, and each sum is decoded into the samples that it holds.
+This was one run on 11 busy cores.
 
 | what happened | result |
 | --- | --- |
-| 40 workers started from one secret. | All trained after 3.6 s. They were forked from a process that had imported PyTorch. |
-| 74 were killed or stopped, and replaced, in 80 s. Some went ten at once. | All trained 2.8 s after the last. |
-| A handover, after which all were replaced by a build with another protocol version and other `inner_steps`. | The next run began at the old one's last step. All 40 trained 27 s after the command began, of which 10 s was the wait before a joiner looks for holders. |
-| 37 more were replaced. | All trained 4.0 s after the last. |
-| One instance was revoked, and then the pool. | They ended within 0.6 s and 1.0 s of the command's end. A new instance was refused, and a second pool trained on. |
+| 40 workers started from one secret. | All trained after 3.0 s. They were forked from a process that had imported PyTorch. |
+| They were killed or stopped and replaced for 60 s, some ten at once. | The first epoch ended 32 s later. |
+| A handover, after which all were replaced by a build with other protocol versions and other `inner_steps`. | The next run began at the old one's last step, with its weights. All 40 trained 4.2 s after they were started. |
+| They were replaced for 30 s more. One instance was revoked, and then the pool. | They ended 0.3 s and 1.5 s after the command. A new instance was refused, and a second pool trained to the end of the third epoch. |
 
-The judge found one update and one state for each of the 105 steps on all who applied it, and no sample twice in any stage. It found that each of 77 checkpoints, and of the observer's 77 readings, was a real
-step's. The only errors were those of the revoked and the handed over. No epoch ended, so the run does not show that no sample is lost. Other recorded runs, by a model that had not written the code, made 16 such
-handovers under faults and tried 70 forbidden orders, and broke no rule.
+Of 156 instances, all who applied one of the 276 steps had the same update, weights and sampler. Each sample reached each part once in each epoch, and none was skipped. Each of 45 checkpoints and of the observer's 113 readings was a real
+step's. The only errors were those of the revoked and the handed over. The judge refuses seven forged records.
+
+An earlier run of this kind, with one host name for all neighbors, ended no epoch. Other recorded runs, by a model that had not written the code, made 16 such handovers under faults and tried 70 forbidden orders, and broke no rule.

@@ -99,13 +99,4 @@ With `block`, whole blocks are shuffled, and then the samples within a window of
 
 So blocks cost 5% on sorted shards, and about a tenth of that on shards whose documents were shuffled when they were written. A window of 16 would more than halve the first, and would break the bound of eight shards. That is why `block` is not the default, and why the manual says to shuffle first.
 
-**What is still read in vain.** Every refill comes from the front of the stream, which the whole group moves. So in a large group a worker's next refill lies in another window. Among 160 workers with batches of 64, one worker opens this many times the samples that it uses:
-
-| block | 128 | 512 | 8,192 | 25,000 |
-| --- | --- | --- | --- | --- |
-| one source | 1.1 | 1.7 | 12 | 38 |
-
-With several sources it is up to that for each. So storage that reads ranges is served well. Storage that fetches whole shards has a fast join, and still fetches far too much: 38 times is about 400 Mbit/s at 7B.
-
-**Not built: a reserve for each worker.** A worker would take a whole window of positions, and refill from that, which should bring 38 under 2. But the group would then have dealt up to 16 rounds ahead. New weights and sources would come that much later, and every
-scheduled change would need the reserves given back first. A skip would have to pass over one and a half windows for each worker, 24 million samples among 160, to be sure of its samples. Build it if labs cannot read ranges, and let a skip advance each reserve instead.
+**What is read in vain.** At first every refill came from the front of the stream, which the whole group moves. So among 160 workers each opened 38 times the samples that it used. Each now has [a reserve](reserves.md).

@@ -45,6 +45,19 @@ So the sampler meets its aim in a usual sync, and the whole sync is at its aim w
 
 `tests/outer/test_plain_notes.py` plays the stories with both short cuts turned off, and requires the same state after each step. It also requires that a member which parses the leases anew writes the same bytes as one that has kept them.
 
-## What is left
+## After many deaths
 
-After a quarter of the workers die, thousands of suspect spans wait in the quarantine, which is still parsed, screened and written whole in each sync. For about a round, a sync then takes up to four times as long. A restore that drops a source takes 9 s among 1,000 workers, since it looks into each unused batch.
+When a quarter of 1,000 workers died, the sampler took twice its usual time for two rounds. A sampling profile showed two causes.
+
+- **The quarantine** had 2,090 spans, eight for each dead worker, and each was parsed, judged and written in every sync. A dead worker's neighboring batches are now one span, and a stream's lap is looked up once and not for each span.
+- **The accounts.** A lent batch with any record opened its account in each sync, so that its worker's survival could clear the mark, and each report cut the span again. But nothing reads the mark of a single death while the batch is lent. It is now cleared when the lease ends.
+
+The two were timed together, on quiet cores, three times alternately. These are the medians of the sampler's share in the two rounds after the deaths, in milliseconds, with the worst sync of all runs in brackets:
+
+| 1,000 workers | before | now |
+| --- | --- | --- |
+| One source | 12.5 to 14.4 (74) | 6.7 to 7.7 (15) |
+| 100 sources | 16.7 to 18.1 (64) | 8.4 to 9.5 (22) |
+| 100 sources with blocks, and so [reserves](reserves.md) | 18.6 to 21.7 (81) | 8.2 to 9.3 (23) |
+
+In the profile, on busy cores, the first cause had about 15 of 33 ms in the first 60 syncs, and the second about 25 of 45 ms in the next 100. The one sync in which the 250 die takes 37 to 58 ms in all.

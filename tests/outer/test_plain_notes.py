@@ -7,6 +7,8 @@ import random
 import msgspec
 import pytest
 
+from swarmfill.data import ledger
+from swarmfill.data.leases import Account
 from swarmfill.data.ledger import Ledger
 from swarmfill.data.lending import Report
 from swarmfill.outer import judging, notes
@@ -48,8 +50,8 @@ def test_a_worker_that_has_just_read_the_leases_writes_the_same(kind, seed, monk
     def texts():
         found, close = [], Ledger.close
 
-        def noted(ledger):
-            found.append((result := close(ledger))[0])
+        def noted(accounts):
+            found.append((result := close(accounts))[0])
             return result
 
         with monkeypatch.context() as patch:
@@ -105,3 +107,12 @@ def test_texts_are_encoded_as_they_always_were(value, monkeypatch):
     encoded = codec.encode(value)
     monkeypatch.setattr(codec, "_are_ascii", lambda _: False)
     assert codec.encode(value) == encoded and codec.decode(encoded) == value
+
+
+@pytest.mark.parametrize("lag", [0, 32_767, 32_768, 1 << 30])
+def test_the_ledger_keeps_a_part_that_is_any_way_behind(lag):
+    accounts = Ledger(ledger.none())
+    accounts.add("a", Account(1, lag, lag, [], [0, lag]))
+    accounts.add("b", Account(2, 5, 5))
+    read = Ledger(accounts.close()[0])
+    assert (read["a"].carried, read["b"].carried) == ([0, lag], [])

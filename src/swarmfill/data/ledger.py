@@ -18,10 +18,11 @@ from swarmfill.data.leases import Account
 from swarmfill.data.quarantine import is_watched
 from swarmfill.data.spans import Span
 
-_ROW, _LAG = np.dtype("<i8"), np.dtype("<i4")
+_ROW, _LAG, _SHORT_LAG = np.dtype("<i8"), np.dtype("<i4"), np.dtype("<i2")
+_SHORT = "!"
+"""Begins a table of short lags, which is the usual kind. Base 64 has no such character."""
 _ROW_CHARACTERS = 32
 """Three numbers in base 64."""
-_NOT_STREAMING = np.iinfo(_LAG).min
 _encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(list[Span]).decode
 
 
@@ -57,8 +58,10 @@ class Ledger(Mapping[str, Account]):
         """A new account has none yet."""
         table = _array(state["reached"], _ROW).reshape(-1, 3)
         self._numbers, self._firsts, self._ends = table.T.tolist()
-        lags = _array(state["carried"], _LAG).reshape(len(table), -1 if state["carried"] else 0)
-        self._streams: list[bool] = (lags != _NOT_STREAMING).any(axis=1).tolist()
+        kind = _SHORT_LAG if (text := state["carried"]).startswith(_SHORT) else _LAG
+        lags = _array(text.removeprefix(_SHORT), kind).reshape(len(table), -1 if text else 0)
+        self._streams: list[bool] = (lags != np.iinfo(kind).min).any(axis=1).tolist()
+        """The others' rows hold the least number, and are never read."""
         self._carried = table[:, 1:2] - lags
         self._open: dict[str, Account] = {}
         self._plain: dict[str, bytes] = {}
@@ -165,16 +168,13 @@ class Ledger(Mapping[str, Account]):
             self._saved = none()
             return none(), np.empty(0, np.int64)
         table = np.array([self._numbers, self._firsts, self._ends], _ROW).T
-        lags = (table[:, 1:2] - self._carried).astype(_LAG)
-        lags[np.logical_not(self._streams)] = _NOT_STREAMING
-        self._carried = table[:, 1:2] - lags  # As a worker that reads the state has it.
-        carried = _text(lags) if any(self._streams) else ""
+        carried = self._lags(table[:, 1:2]) if any(self._streams) else ""
         self._saved = {"leases": dict(self._texts), "reached": _text(table), "carried": carried}
         plain = [self._plain[name] for name in self._texts]
         starts, sizes, counts, serials = np.frombuffer(b"".join(plain), _ROW).reshape(-1, 4).T
         lengths = np.array(list(map(len, plain))) // (4 * _ROW.itemsize)
         used, reported = (
-            np.clip(np.repeat(each, lengths) - serials, 0, counts)
+            np.minimum(np.maximum(np.repeat(each, lengths) - serials, 0), counts)
             for each in (self._used(), table[:, 1])
         )
         lent = int(sizes @ (counts - reported))
@@ -185,6 +185,14 @@ class Ledger(Mapping[str, Account]):
                     lent += span.size * min(ahead, span.count)
         values = self._saved | {"leases": dict(self._texts), "lent": lent}
         return values, (starts + used * sizes)[used < counts]
+
+    def _lags(self, firsts: NDArray[np.int64]) -> str:
+        lags, others = (firsts - self._carried).astype(_LAG), np.logical_not(self._streams)
+        lags[others] = 0
+        if is_short := max(lags.max(), -lags.min()) <= np.iinfo(_SHORT_LAG).max:
+            lags = lags.astype(_SHORT_LAG)
+        lags[others] = np.iinfo(lags.dtype).min
+        return _SHORT * bool(is_short) + _text(lags)
 
     def _used(self) -> NDArray[np.int64]:
         """By row, how many batches every part has got."""

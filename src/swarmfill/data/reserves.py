@@ -39,6 +39,8 @@ class Shelf(msgspec.Struct, array_like=True):
 
 
 _decode = msgspec.json.Decoder(dict[int, Shelf]).decode
+_written: dict[str, dict[int, Shelf]] = {}
+"""The last text, so that the next step need not parse it. Whoever takes the shelves owns them."""
 
 
 class Reserves:
@@ -50,11 +52,14 @@ class Reserves:
 
     @functools.cached_property
     def _shelves(self) -> dict[int, Shelf]:
-        return _decode(self._text or "{}")
+        return _written.pop(self._text, None) or _decode(self._text or "{}")
 
     def saved(self) -> str:
-        is_open = "_shelves" in vars(self) and self._shelves
-        return msgspec.json.encode(self._shelves).decode() if is_open else self._text
+        if shelves := vars(self).pop("_shelves", None):
+            self._text = msgspec.json.encode(shelves).decode()
+            _written.clear()
+            _written[self._text] = shelves
+        return self._text
 
     def serve(self, stream: int, readers: Collection[str], leases: int) -> bool:
         """Whether it has any, or is to. All workers' leases hold `leases` batches together."""

@@ -4,10 +4,10 @@ One in twenty dies, which is still more often than the machines of any real flee
 """
 
 import itertools
+import re
 from types import SimpleNamespace
 
 from benchmarks.group.sampler import LABS, Group
-from swarmfill.state import codec
 
 SIZE, AT_ONCE = 40, 2
 
@@ -17,8 +17,10 @@ def play(_folder):
     group = Group(SIZE, SimpleNamespace(parts=4, sources=3, samples=10**8))
 
     def sizes():
+        """Positions and steps gain digits as any run goes on, so each number counts as one."""
         states = {"the sampler's state": group.sampler, "the outer state's values": group.outer}
-        return {f"bytes of {x}": len(codec.encode(each.state_dict())) for x, each in states.items()}
+        texts = {name: repr(each.state_dict()) for name, each in states.items()}
+        return {f"characters of {x}": len(re.sub(r"\d+", "0", text)) for x, text in texts.items()}
 
     for number in itertools.count():
         group.speeds[f"lab{number % LABS}/spot+{number:016x}"] = 1
