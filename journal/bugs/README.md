@@ -201,6 +201,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [With the cycle collector off, memory grew at every step](collector-off-leaks-every-step.md) | Fixed |
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
 | 2 | [A DiLoCo's standby was promoted with the buffers of the day that it joined](promoted-diloco-standby-keeps-stale-seeded.md) | Fixed |
+| 2 | [A `pull` during `recover`'s question replaces the root that was compared](pull-replaces-the-compared-root.md) | Fixed |
 | 2 | [A bit that flipped between `restore` and `found` became the run's](flip-after-restore-becomes-the-run.md) | Fixed |
 | 2 | [A checkpoint from outside a NAT could hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Fixed |
 | 2 | [A commit that had paused sent the next gradient in the place of its own](resumed-commit-sends-an-overwritten-gradient.md) | Fixed |
