@@ -158,3 +158,21 @@ def test_one_workers_word_is_weighed_if_the_group_has_stopped_since(donor, monke
 def test_one_word_that_another_contradicts_is_in_doubt(witnesses, outvoted, doubted):
     pulled = SimpleNamespace(witnesses=tuple(witnesses), outvoted=tuple(outvoted))
     assert bool(saving._doubt(pulled)) == doubted
+
+
+def test_a_later_rival_that_the_same_pull_saves_leaves_the_first_copy_its_name(donor, monkeypatch):  # noqa: F811
+    """The pull reports that name, and a person has yet to choose between the two."""
+    address, fetch_copy = donor.server.address, saving._Saver.fetch_copy
+    first, rival = (holding(address, step, noise(step)).copies[0] for step in (4, 5))
+    doubted = [each._replace(doubt="they differ") for each in (first, rival)]
+    plans(monkeypatch, salvage.SalvagePlan([address], doubted))
+
+    def from_its_holder(saver, draft, reuse, copy):
+        donor.server.withdraw()
+        donor.server.publish(copy.held[0], Tree(noise(copy.held[0])))
+        return fetch_copy(saver, draft, reuse, copy)
+
+    monkeypatch.setattr(saving._Saver, "fetch_copy", from_its_holder)
+    _, placed = donor.pull(4, noise(4))
+    assert swarmfill.restore(noise(4), placed.path) == 4
+    assert len([*donor.path.parent.iterdir()]) == 2

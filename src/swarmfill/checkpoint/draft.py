@@ -173,7 +173,8 @@ class Draft:
             terms = contents.keep, doubt, self.rivalry.dispute
             renaming = functools.partial(writers.turn, self._target, ".renaming")
             with writers.turn(self._target):  # It only holds back writers that are short of room.
-                placed = retention.place(self._path, self._target, *terms, renaming)
+                spared = self.rivalry.spared
+                placed = retention.place(self._path, self._target, *terms, renaming, spared)
             history.note_saved(self._target)  # With no locks, others see this writer only now.
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
