@@ -583,6 +583,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
 | 3 | [`follow` raised a bare `WorkerClosed` at a handover](follow-misses-the-handover.md) | Fixed |
 | 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
+| 3 | [`pull` named a file that it had itself moved away](pull-retires-its-own-copy.md) | Fixed |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 3 | [`status` says that training goes on when voters return that have been restarted](status-waits-for-restarted-voters.md) | Fixed |
 | 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
