@@ -65,6 +65,8 @@ class _Record:
     misses: int = 0
     delays: int = 0
     rests: int = 0
+    served: int = 0
+    """Those of them that were not cut short. The fault has outlasted only these."""
     on_time: int = 0
     rests_until: float = 0.0
 
@@ -162,6 +164,7 @@ class Latecomers:
             record.rests_until = record.rests_until or now + least_s  # Another leader's.
             if now >= record.rests_until + is_behind * _CATCHING_UP_S and self._keeps_up(name):
                 links[name], record.rests_until = False, 0.0
+                record.served += 1
         return links
 
     def may_rest(self, name: str) -> bool:
@@ -194,7 +197,7 @@ class Latecomers:
     def _rest(self, name: str, late_s: float, is_overlapped: bool) -> None:
         record = self._records[name]
         record.misses = record.delays = 0
-        factor = 1 << min(record.rests, _MOST_DOUBLINGS)
+        factor = 1 << min(record.served, _MOST_DOUBLINGS)
         if is_overlapped:
             rest_s = min(_OVERLAPPED_REST_S * factor, _LONGEST_OVERLAPPED_REST_S)
         else:
