@@ -135,7 +135,8 @@ class GroupService:
         """Whatever changes the node goes through it. While it is busy, only the node's view and
         plain values may be read, since those are replaced and never changed in place."""
         self._step_bytes = 0
-        """The last update, and every payload that has come since."""
+        """The last update, and every payload that has come since. The node never reads deposits,
+        so of their sum only one slot counts, in case it has to be fetched."""
         self._status = self._describe()
         """From before the call that is running, which so far has had no effect on anybody."""
         self._status_of: tuple[View | None, float] = None, -math.inf
@@ -169,7 +170,7 @@ class GroupService:
 
     def submit(self, command: Command) -> None:
         if isinstance(command, Contribute):
-            self._step_bytes += command.size_bytes
+            self._step_bytes += len(command.payload)
         self._tell(functools.partial(self._node.command, command))
 
     def take_over(self, dials: Dials) -> None:
@@ -437,7 +438,9 @@ class GroupService:
                 self.examine(functools.partial(self._attest, output), output.step)
             else:
                 if isinstance(output, Stepped):
-                    self._step_bytes = len(output.payload)
+                    plan = self._node.context.last_plan
+                    offer_bytes = plan[0].offer_bytes if plan else 0
+                    self._step_bytes = min(len(output.payload), offer_bytes or len(output.payload))
                 self.has_news.set()
                 self.has_entered.set()
                 self._on_notice(output)
