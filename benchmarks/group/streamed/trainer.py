@@ -151,7 +151,7 @@ class Trainer(Worker):
             self._staged.setdefault(sync, np.full(OFFER_BYTES // 4, value(self.name, sync), "f"))
         rows = {n: self._staged.get(n) if consignor.uplink.may_commit(n) else None for n in syncs}
         offered = sum(1 << at for at, each in enumerate(rows.values()) if each is not None)
-        given = consignor.draw({n: (each, 1.0) for n, each in rows.items()}, True, now)
+        given = consignor.draw({n: (each, 1.0) for n, each in rows.items()}, True, now, self._inner)
         self._deposit_ahead()
         wanted = wanted is not None and min(max(wanted, 1), consignor.most_syncs)
         return replace(

@@ -101,6 +101,7 @@ class Dispatch(NamedTuple):
     round: int = -1
     drawn: tuple[int, ...] = ()
     """These two are as `Manifest` has them. They are left out while the owners can tell."""
+    settled: int = 0
 
     def is_same(self, other: Dispatch | None) -> bool:
         """Without comparing any payload."""

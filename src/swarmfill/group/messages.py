@@ -616,6 +616,8 @@ class Manifest(Message, frozen=True):
     round: int = -1
     drawn: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_DEPOSITS)] = ()
     """The ticket of each offer that it has committed in that round, or 0 for an empty slot."""
+    settled: Count = 0
+    """A slot before this one that is not `sure` will stay empty."""
 
 
 class CallBack(Message, frozen=True):

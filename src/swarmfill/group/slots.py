@@ -12,6 +12,8 @@ from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deposit, Flaw
 class Deposits:
     def __init__(self) -> None:
         self._held: dict[int, Deposit] = {}
+        self.settled = 0
+        """As the last commit had it."""
 
     def put(self, deposit: Deposit) -> None:
         """Beyond the limit, the lowest slot is emptied."""
@@ -25,6 +27,7 @@ class Deposits:
 
         It then gives none, since its note describes those that it names.
         """
+        self.settled = contribution.settled
         if not (slots := contribution.slots):
             return contribution
         held = {each.ticket: each for each in map(self._held.get, slots.numbers) if each}

@@ -88,8 +88,13 @@ class Consignor:
             self.uplink.withdrawn(sync)
             self._tell(Deposit(sync))
 
-    def draw(self, offers: Mapping[int, Weighted], are_plain: bool, now: float) -> Contribute:
-        """The gradient of these offers, by sync. Unless they `are_plain`, rows have changed."""
+    def draw(
+        self, offers: Mapping[int, Weighted], are_plain: bool, now: float, reached: int = 0
+    ) -> Contribute:
+        """The gradient of these offers, by sync. Unless they `are_plain`, rows have changed.
+
+        The trainer has `reached` so many syncs.
+        """
         self._drawn = range(min(offers), max(offers) + 1)
         for sync, (rows, weight) in offers.items():
             if not (are_plain and self.holds(sync, rows) and self._sent[sync].weight == weight):
@@ -99,7 +104,8 @@ class Consignor:
         skipped = next((at for at, ticket in enumerate(tickets) if ticket), len(tickets))
         slots = Slots(self._drawn.start, len(offers), self.offer_bytes, skipped)
         drawn = gradients.drawn(slots, [(each.weight, each.peak) for each in sent])
-        return replace(drawn, tickets=tickets)
+        settled = self.uplink.settle(range(self._drawn.stop, reached), self._sent)
+        return replace(drawn, tickets=tickets, settled=settled)
 
     def skip(self, coming: int) -> None:
         """In place of `draw`, for a step in which it can offer nothing."""
@@ -126,5 +132,6 @@ class Consignor:
 
     def forget(self) -> None:
         """The state is about to be replaced."""
-        self._drawn, self.uplink.first_sync = range(0), 0
+        self._drawn = range(0)
+        self.uplink.forget()
         self.keep_only(())

@@ -24,6 +24,8 @@ class Uplink:
         self.is_thin = False
         self.first_sync = 0
         """The sums of earlier ones have begun without this worker."""
+        self._settled = 0
+        """It has told the owners that it offers to no sync before this but those it has chosen."""
         self._left_at = -math.inf
         self._times_s: tuple[float, ...] = 0.0, 0.0, 0.0
         """How long the last offers took to leave."""
@@ -34,10 +36,24 @@ class Uplink:
 
     def carries(self, sync: int) -> bool:
         """Whether that sync's offer is worth depositing."""
-        return sync >= self.first_sync and (not self.is_thin or sync in self._chosen)
+        is_free = not self.is_thin and sync >= self._settled
+        return sync >= self.first_sync and (is_free or sync in self._chosen)
 
     def may_commit(self, sync: int) -> bool:
         return self.carries(sync) and not (self.is_thin and sync in self._unshipped)
+
+    def settle(self, ahead: range, deposited: Collection[int]) -> int:
+        """As `Contribute.settled`. The trainer has passed the syncs `ahead`, so it chooses none of
+        them any more. Their sums would otherwise wait for this worker's commits."""
+        if self.is_thin:
+            has_left = {*deposited} - self._unshipped.keys()
+            open_syncs = (n for n in ahead if n in self._chosen and n not in has_left)
+            self._settled = max(self._settled, next(open_syncs, ahead.stop))
+        return self._settled
+
+    def forget(self) -> None:
+        """The group may go back to an earlier sync."""
+        self.first_sync = self._settled = 0
 
     def deposited(self, sync: int, now: float) -> None:
         self._unshipped = self._unshipped | {sync: now}
@@ -66,7 +82,7 @@ class Uplink:
 
     def relax(self) -> None:
         """For a worker whose trainer takes no further step, and so can choose no offer."""
-        self.is_thin = False
+        self.is_thin, self._settled = False, 0
 
     def choose(
         self,

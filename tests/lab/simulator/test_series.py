@@ -118,3 +118,19 @@ def test_a_newcomer_that_offers_too_early_counts_exactly(no_new_owners, monkeypa
     monkeypatch.setattr(Uplink, "carries", lambda *_: True)
     with behind(gbps=2.5, size=9) as world:
         assert len(series_until_it_counts(world, "w9")) == 2
+
+
+def test_a_thin_uplink_holds_no_sum_back():
+    def story():
+        hosts = [Host(f"w{n}", "abc"[n % 3], gbps=6) for n in range(9)]
+        with streaming(hosts, 36_000_000, 33, 0) as world:
+            world.timeline.run(3)
+            (thin,) = fault_table.thin_uplink(world)
+            world.timeline.run(12)
+            assert world.workers[thin]._consignor.uplink.is_thin
+            for worker in world.workers.values():
+                worker.sidecar.lane.stop(10.0)
+            world.timeline.run(17)
+            assert world.workers["w0"].lags[-1][1] <= 4
+
+    assert_needs_its_rule(story, Uplink, "settle", lambda *_: 0)

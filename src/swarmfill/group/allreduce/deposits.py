@@ -50,10 +50,11 @@ class Consignment:
             for each in deposits
             if (lacking := wanted.difference(sent.get(each.ticket, ())))
         ]
-        sure = {each.slot: each.ticket for each in deposits if each.is_sure and wanted}
-        said = (dispatch.round, dispatch.drawn) if wanted else (-1, ())
+        certain = (each for each in deposits if each.is_sure or each.slot < dispatch.settled)
+        sure = {each.slot: each.ticket for each in certain if wanted}
+        said = (dispatch.round, dispatch.drawn, dispatch.settled) if wanted else (-1, (), 0)
         self.manifest = Manifest(before.key, before.serial + 1, (*kept, *new), sure, *said)
-        return new, bool(new or (said[1] and said != (before.round, before.drawn)))
+        return new, bool(new or (said[1] and said[:2] != (before.round, before.drawn)))
 
 
 class Departures:

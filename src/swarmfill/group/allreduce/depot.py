@@ -67,7 +67,8 @@ class Stock(Generic[T]):
             return None
         if manifest.round == plan.round and 0 <= slot - plan.first_slot < len(manifest.drawn):
             return manifest.drawn[slot - plan.first_slot]
-        return manifest.sure.get(slot) if plan.is_hopeful else None
+        hoped = manifest.sure.get(slot, 0 if slot < manifest.settled else None)
+        return hoped if plan.is_hopeful else None
 
     def crates(self, ticket: int) -> Iterator[tuple[Crate, Mapping[int, T]]]:
         return (each for each in self._crates.values() if each[0].ticket == ticket)

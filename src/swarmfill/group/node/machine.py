@@ -133,7 +133,8 @@ class Node:
         drawn = deposits.drawn(round.contribution, round.attempts.plan)
         held = context.deposits.deposits(round.contribution)
         number = round.number if drawn else -1
-        return Dispatch(context.run, context.me, context.routes, held, number, drawn)
+        said = number, drawn, context.deposits.settled
+        return Dispatch(context.run, context.me, context.routes, held, *said)
 
     def addresses(self, own: bool = True) -> list[str]:
         """The other members that can be dialled: proven members first, and among them those of this

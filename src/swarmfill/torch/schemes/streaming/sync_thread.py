@@ -213,6 +213,7 @@ class StreamingSyncThread(SyncThread):
             consignor.period_s = pace.period_s if is_hidden else 0.0
             slack_s = pace.spare_s(now, self._steps_left(), self._schedule.overlap)
             consignor.hear(now)
+            reached = self._schedule.syncs_by(box.position)
             if resting or header.draining or self._leaving or self.share[1] == 1:
                 consignor.uplink.relax()
             copies = {
@@ -222,7 +223,7 @@ class StreamingSyncThread(SyncThread):
         gradient, first = None, min(copies)
         if sends and (self._has_synced or any(rows is not None for rows, _ in offers)):
             by_sync = dict(zip(copies, offers, strict=True))
-            gradient = consignor.draw(by_sync, self._offers.are_plain, now)
+            gradient = consignor.draw(by_sync, self._offers.are_plain, now, reached)
         else:
             consignor.skip(first)
         with self._changed:
