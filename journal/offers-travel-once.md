@@ -16,7 +16,7 @@ To keep slow links busy, [the next step's sum started early](two-sums-in-flight.
 
 1. **Deposits.** A trainer hands each offer to its sidecar as soon as it is made, under its sync's number, which is its *slot*. All offers are cut alike, so a stripe's owner does not depend on the step that will carry it. The stripes go at once to the owners of the last plan, on streams of their own. A commit names only slots.
 2. **The sender alone says what an owner keeps.** Each `Manifest` lists all of it, and is repeated twice a second. So no message has to arrive, and an owner has no rule of its own for letting go. A new plan sends only the stripes that some owner lacks.
-3. **A sum waits for no commit.** An owner goes by the slots of its own commit, or else by those that follow its last, if it has filled them. It adds whatever each contributor has deposited there. If a member then commits something else, as when the screening clips it, the marks do not cancel. The next plan takes only what has been committed.
+3. **A sum waits for no commit.** An owner goes by the plan's slots, and [now by later ones too](sums-ahead-of-the-log.md). It adds whatever each contributor has deposited there. If a member then commits something else, as when the screening clips it, the marks do not cancel. The next plan takes only what has been committed.
 4. **Nobody waits for a receiver.** Owners keep the totals of 16 decided steps queued, within 512 MB. A late member follows each plan to its end, and asks only for the records. It falls back on copies if its stripes stand still for 1.5 s, or the owners have let them go.
 5. **A member with nothing to give stays in the plan,** with empty slots. So a missed sync changes no edge.
 6. **A thin uplink limits itself.** After a miss that its uplink has caused, a worker makes one offer at a time, for a sync that is far enough ahead, and prefers the part with most unsent work. It commits only offers that have left. It carries all again as soon as one leaves within the period.

@@ -21,7 +21,8 @@ We had expected the trainer's side to matter, and it did not. The links idled fo
 3. **A step only gathers.** Each member copies its slots' totals into one update, hashes that, and marks what it has committed. The leader's checks, the record and the vote are as before.
 4. **Receivers come and go within a series.** Their owners send them the totals that are open. While the group is behind, a newcomer's offers count from the first slot that nobody can have begun. Its sidecar tells its trainer, which leaves the earlier slots empty.
 5. **Anything else begins a new series:** a doubt, a remedy, a sync that was put off, a contributor that goes or comes back, or a change of shares or leader. Its first plan does not go ahead.
-6. **News climbs at once.** A heartbeat leaves as soon as all contributors below a member have their marks, and as soon as three quarters there hold the total.
+6. **A thin uplink says which slots it leaves empty,** as far as its trainer has come. Its offers are not sure until they have left, so it would otherwise hold each slot back until its commit.
+7. **News climbs at once.** A heartbeat leaves as soon as all contributors below a member have their marks, and as soon as three quarters there hold the total.
 
 The plan names its first slot, so an owner no longer guesses at its trainer's next commit.
 
@@ -50,7 +51,7 @@ The plan names its first slot, so an owner no longer guesses at its trainer's ne
 ## What each change gave
 
 **On real processes,** sixteen workers in four regions had links of 1.44 Gbit/s and syncs of 14 MB, as the rented machines do. Every sidecar was then frozen for 8 s (`torch_links.py --workers 16 --regions 4 --scale 0.4 --gbps 3.6 --apply-ms 16 --faults backlog`).
-The two commits took turns on 32 AMD EPYC cores. Points 1 to 3, 5 and 6 were timed together. A star marks a run whose host was starved, from which nothing follows.
+The two commits took turns on 32 AMD EPYC cores. Points 1 to 3, 5 and 7 were timed together. A star marks a run whose host was starved, from which nothing follows.
 
 | | before | after | limit |
 | --- | --- | --- | --- |
@@ -75,6 +76,8 @@ Wandering rates gained nothing. There one owner or another is always below twice
 | News climbs at once, with the series | Simulated: seven with steps back to back | 0.60 s a step | under 0.37 |
 | Newcomers enter a series | Simulated: twelve join twenty that are behind by 17; lag 27 s later | 19 | 14, and 18 on later code |
 | ... and what it costs | Their first offer counts after | 3.5 s | 6.8 s |
+| A thin uplink's empty slots | Simulated: one of nine, from a lag of 27 to 3 | 9.0 s | 6.5 s |
+| Deposits do not send each poll to a thread | Core-ms of a sidecar for a sync of 36 MB, among three on busy cores. It is hardly above the noise. | 154, 157, 161 | 150, 152, 146 |
 | `commit` waits for no helper thread that has yet to begin | Adding 27 million values on eight busy cores, in three runs each | 7.1, 6.1, 7.9 ms | 4.6, 4.8, 6.1 ms |
 | ... the same for its copy, whose work was shared out already | | 3.4, 3.4, 4.0 ms | 3.0, 3.4, 4.4 ms |
 
@@ -85,12 +88,15 @@ left 92 to 95% of training while a backlog was repaid. But each step of a crowd'
 
 - **Three steps' worth of deposits ahead, in place of two.** Of six `noisy` seeds, three ended with less lag and three with more. Going ahead in a series' first plan was as mixed.
 - **A later exchange's peers for an earlier wiring.** A member that committed after another had left lost that one's address, and its sidecar ended. A test on real processes found it.
+- **Numbering a new series' sinks straight on from the sender's last.** A late sender can miss a plan that is soon replaced, whose sinks its receivers have opened. They then took its lower numbers for a restart, and closed streams that held its stripes.
+  On 40 machines two steps in a row stood still for 4 and 5 s. A sender now leaves room for one plan's sinks.
 - **A list of the plan's fields as its roles.** It lacked the relays as soon as they were added. The roles now follow from the layout, and each member compares its own duties too.
 
 ## What stands in the way
 
 1. **The weakest owner's mean rate** is now the limit. In a backlog its deposits and totals queue all the time, while the other links have room.
 2. **A change of shares voids the totals ahead,** and costs two steps that do not overlap.
-3. **A member whose offers are not sure,** such as a thin uplink, holds each slot back until it commits. The group then sums as it did before.
+3. **A contributor that comes back** voids them too. It could enter as a newcomer does, but one that comes and goes would then never count while the group is behind.
+   A member that has deposited nothing ahead, such as one whose trainer rests, holds each slot back until it commits. The group then sums as it did before.
 4. **`commit` costs a model on the CPU 4 to 5% of its time.** It moves 324 MB for each sync of 27 million values, which is 1.6% at 50 GB/s. A GPU does both passes itself.
 5. **An owner's sidecar needs about 125 to 150 core-ms for a sync of 14 MB,** in a cell of two. Its profile is flat: the kernel 40%, Python 23%, the two additions 15%, hashes 8% and the cipher 5%. The copy into the update added about a tenth.

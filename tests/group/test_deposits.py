@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import depot, stripes
+from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.allreduce.deposits import Consignment
 from swarmfill.group.allreduce.depot import Stock
@@ -26,6 +27,7 @@ from swarmfill.group.io.sum_job import SumJob
 from swarmfill.group.leader import lookahead
 from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.group.leader.proposer import Leader
+from swarmfill.group.leader.remedies import Remedies
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Crate, Manifest, StripePlan
 from swarmfill.group.node.status import Traffic
@@ -350,4 +352,41 @@ def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, mon
         pytest.fail("each newcomer has ended the series")
 
     monkeypatch.setattr(CellPlanner, "plan", planned)
+    play(tmp_path, story)
+
+
+def test_a_sender_that_misses_a_plan_loses_no_stripe_of_the_next_series(tmp_path, monkeypatch):
+    """Its receivers have opened the missed plan's sinks, and take no lower number again."""
+    begin, follow, placed = exchanger.Exchanger._begin, Attempts.follow, Lookahead.placed
+    missed, began, made = [], [], []
+
+    def without_one(attempts, plan, contribution):
+        if attempts._context.me.name != "w4" or plan not in missed:
+            follow(attempts, plan, contribution)
+
+    def noted(streams, exchange):
+        began.append((exchange.me.name, exchange.plan))
+        begin(streams, exchange)
+
+    def once(lookahead, plan):
+        made.append(plan := placed(lookahead, plan))
+        missed.extend([plan] if plan.ahead and not missed else [])
+        return plan
+
+    def revise(remedies, round, plan, *_, revise=Remedies.revise):
+        is_followed = sum(each == plan for _, each in began) >= 4
+        return (plan in missed and is_followed) or revise(remedies, round, plan, *_)
+
+    async def story(group, workers):
+        await await_sums_ahead(group, workers, monkeypatch)
+        receivers = [each.service._exchanger for each in workers if each.number != 4]
+        before = {each: each._inbound.get("w4") for each in receivers}
+        monkeypatch.setattr(Attempts, "follow", without_one)
+        monkeypatch.setattr(exchanger.Exchanger, "_begin", noted)
+        monkeypatch.setattr(Lookahead, "placed", once)
+        monkeypatch.setattr(Remedies, "revise", revise)
+        await group.until(lambda: missed and made[-1].round > missed[0].round)
+        pairs = [(old, each._inbound["w4"]) for each, old in before.items() if old]
+        assert pairs and all(new is old or new.key != old.key for old, new in pairs)
+
     play(tmp_path, story)
