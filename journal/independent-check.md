@@ -97,7 +97,7 @@ Growth:
 | They then climbed by 35 to 55 MB in 10 to 15 minutes, and dropped by 40 to 46 MB at once, below a peak of 143 MB. | `1ed117b` collects garbage every 10 s. The peak was then 88 MB, but three of four still rose by 9 to 23 MB in ten minutes, which [proves no bound](bugs/sidecars-may-grow.md). |
 | With sums in stripes, a sidecar's threads went from 70 to 260 in two minutes of churn. | Streams to departed members close. |
 
-One thing is unexplained. A stopped trainer died of SIGHUP as the shell that had started the supervisor ended. Clients have had their own sessions since, and it has not recurred.
+A stopped trainer died of SIGHUP as the shell that had started the supervisor ended, [as any stopped process does](bugs/failures-seen-once.md). Clients have had their own sessions since, and it has not recurred.
 
 The runs on separate machines also showed that [bytes which come twice cost time](wasted-bytes-on-real-machines.md).
 

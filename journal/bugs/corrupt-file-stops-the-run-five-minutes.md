@@ -40,5 +40,14 @@ puts the whole epoch in the replicated state. It also needs a new kind of note, 
 
 Each batch that is passed over takes a step of the group, and the two cases look alike until the file is back. So going on saves the first case time, and costs the second a fifth of its training. It was not kept.
 
+**When a corpus in shards meets it.** The real loader read shuffled blocks on a simulated clock, and one whole shard in its window was ruined. The probes are drawn within the failing source, so that source's size counts.
+
+| shards in the source | runs of five that waited 303 s |
+| --- | --- |
+| 10 | 5 |
+| 30 | 3 |
+| 100 | 0 |
+| 1,000 | 0 |
+
 **Test.** `tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
 and, as an expected failure, `tests/known/test_outages.py`.

@@ -1,4 +1,4 @@
-# Three failures were each seen once, and never traced
+# Two failures were each seen once, and never traced
 
 Subject: Views. Rank 3. Open.
 
@@ -6,10 +6,11 @@ Subject: Views. Rank 3. Open.
 
 | what happened | what was tried |
 | --- | --- |
-| [A heal under torchft failed](torchft-other-replicas-wasted.md) on a loaded machine, and its output was not kept. | It then passed 32 of 32 runs. |
-| After `tune`, [one multipath route lacked its window](../flaky-tests.md). | It did not repeat in over 200 runs. The assertion now prints what `ip` answered. |
-| A stopped trainer [died of SIGHUP](../independent-check.md) as the shell that had started it ended. | The check's clients now have their own process sessions, and it has not recurred. Linux sends that signal to a newly orphaned process group with a stopped member, which fits, but that was not confirmed. |
+| [A heal under torchft failed](torchft-other-replicas-wasted.md) on a loaded machine, and its output was not kept. | It then passed 32 of 32 runs, and its test 60 of 60 with random delays on busy cores. |
+| After `tune`, [one multipath route lacked its window](../flaky-tests.md). | It did not repeat in over 200 runs, nor in 60 more with random delays. The test holds the lock against a refresh, so that is not the cause. The assertion now prints what `ip` answered. |
 
-A fourth, in which a worker stayed in `commit` after a handover, [has been traced](starved-member-stays-in-commit.md).
+A stopped trainer also [died of SIGHUP](../independent-check.md) as the shell that had started it ended. That is Linux's rule for a newly orphaned process group with a stopped member. Plain processes with no Swarmfill in them died so in three runs of three, and in none of nine in which the process was running or had a session of its own.
+
+Another, in which a worker stayed in `commit` after a handover, [has been traced](starved-member-stays-in-commit.md).
 
 **Test.** None is marked, since none can be reproduced. The tests that met them still run unmarked, and a mark would only hide the next failure, whose output is what is missing.
