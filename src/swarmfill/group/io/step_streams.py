@@ -114,6 +114,12 @@ class Outbound:
         return self.is_doubted and self._still_s > _LOST_S
 
     @property
+    def is_broken(self) -> bool:
+        """Its streams have ended, and no other has come. A receiver that got no reset still counts
+        on them, and dials again only for another key."""
+        return self._still_s > _UNANSWERED_S and self.sent_bytes > 0 and not self.is_open
+
+    @property
     def delivered_bytes(self) -> int:
         """By the kernel's count, which does not jump as bytes move into its buffers."""
         return self._outlet.path()[0]
