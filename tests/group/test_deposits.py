@@ -7,7 +7,6 @@ import socket
 import time
 import types
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -34,7 +33,7 @@ from swarmfill.group.node.status import Traffic
 from swarmfill.group.paxos.acceptor import LogReplica
 from swarmfill.group.slots import Deposits
 from swarmfill.net.frames import allocate
-from tests.group.striped import VALUES, play
+from tests.group.striped import VALUES, deposit_ahead, play
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -116,36 +115,6 @@ def test_a_commit_gets_just_the_offers_that_it_names_or_none():
     assert held.draw(given) == replace(given, offers=(first, None))
     held.put(Deposit(5, 1.0, b"abcd", ticket=3))
     assert held.draw(given) == replace(given, offers=(None, None), flaw=events.Flaw.DECLARED)
-
-
-def deposit_ahead(worker, guess, count=13):
-    """With each gradient it deposits the next, with the values that it would `guess`, or none."""
-    submit, held, tickets = worker.service.submit, {}, {}
-
-    def put(step, value):
-        for slot in range(count * step, count * step + count):
-            # Not all of 13 fit beside the present step's, and then no owner begins ahead.
-            if held.get(slot) != value and (
-                value is None or len(held) < MAX_DEPOSITS or slot in held
-            ):
-                values = b"" if value is None else np.full(VALUES // count, value, "f").tobytes()
-                held.pop(slot, None)
-                held.update({} if value is None else {slot: value})
-                tickets[slot] = max(tickets.values(), default=0) + 1
-                submit(Deposit(slot, worker.number, values, ticket=tickets[slot]))
-
-    def drawn(command):
-        if not isinstance(command, events.Contribute):
-            return submit(command)
-        for step in {slot // count for slot in held} - {command.step}:
-            put(step, None)
-        put(command.step, worker.number)
-        slots = events.Slots(count * command.step, count, 4 * VALUES // count)
-        named = tuple(tickets[slot] for slot in slots.numbers)
-        submit(replace(command, payload=b"", slots=slots, tickets=named, period_s=1.0))
-        return put(command.step + 1, guess(command.step + 1))
-
-    worker.service.submit = drawn
 
 
 @pytest.mark.parametrize("count", [1, 13])

@@ -10,8 +10,7 @@ from swarmfill import _native
 from swarmfill.group.io import step_streams
 from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.net import address as addresses
-from tests.group.striped import play
-from tests.group.test_deposits import deposit_ahead
+from tests.group.striped import deposit_ahead, play
 
 
 class Middlebox(contextlib.ExitStack):
