@@ -217,9 +217,8 @@ A model that had not written the design reviewed its first state, and played its
 
 ## What is left
 
-1. **The weakest owner sets a sum's time.** Where rates wander, one of many owners is always at half its rate, and shares follow only at the cost of a cold deal. Shares that can move along edges that are open already would mend that. Seats of different cells would have to overlap.
-2. **A change of owners costs a second of cold edges,** and a new leader repeats the far hops of the sum that it finds under way.
-3. **A region that is slow as a whole** sets the pace, or is muted. Its members could offer to fewer syncs, as a thin uplink does.
-4. **Far hops** are [overlapped with the steps before](sums-ahead-of-the-log.md) again. The lag under loss has not been timed since.
-5. **The leader walks the group** in most of its polls.
-6. **A machine that stops and goes is found slowly,** at a lag of about 20, since each stop is shorter than any deadline.
+[Steady deals](steady-deals.md) has since changed when owners change and when a route is blamed, and has what stands in the way now.
+
+1. **A change of owners costs a second of cold edges,** and a new leader repeats the far hops of the sum that it finds under way.
+2. **A region that is slow as a whole** sets the pace, or is muted. Its members could offer to fewer syncs, as a thin uplink does.
+3. **Far hops** are [overlapped with the steps before](sums-ahead-of-the-log.md) again. The lag under loss has not been timed since.

@@ -34,7 +34,7 @@ and stalled on it again. Now the two ends of a single clogged link give up their
 The real figures are of one run each, with slowed clocks on six busy cores. The cut still costs over 3 s at 500 MiB, since a link gets 1.4 s to open its streams before it is blamed.
 The tests are in `tests/lab/simulator/test_bad_links.py`.
 
-**Under streaming** a step now carries at most five large syncs, and the overlap hides three faults in a row. See [two sums in flight](../two-sums-in-flight.md).
+**Under streaming** a step carries at most five large syncs, and the overlap hides a fault: a simulated death among 40 raises the lag to 7. So this now concerns sums that trainers wait for, and runs whose overlap is spent. See [steady deals](../steady-deals.md).
 
 **Why partial sums are still not kept.** A dead member's gradient must leave every stripe, so everybody has to receive a whole new total. Only the first half of the repeated sum could be saved,
 which is about 0.15 s for a 7B model's syncs. Noticing a silent death takes 1 s.

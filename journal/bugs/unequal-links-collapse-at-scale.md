@@ -9,8 +9,8 @@ Subject: Views. Rank 3. Open.
 **What is fixed.** About eleven unpaced streams burst into each slow link, which then resent as much as it delivered. Members that were too slow were also found one at a time.
 Now [an uplink that overflows is paced](../full-links.md), and one plan leaves out all such members. Pacing every stream, in 49d96c2c, had hurt equal links.
 
-**What remains.** With the old sums, 30 slow links among 160 machines held training at 56 to 88% for 80 s. [The new sums](../deadlines.md#figures) lose nothing to this in the simulator, or on one machine.
-But on 40 machines an earlier state of them took 27 s to notice seven capped links, and trained 11 to 55% for 50 s. With the timing of links mended, 160 machines trained 55% through 30 capped links and a death, with a pause of 15 s at first.
+**What remains.** With [steady deals](../steady-deals.md), 40 machines trained 86.5% in the minute in which eight links fell to 1.4 times the needed rate and a worker died. Six of the eight lost their stripes in one plan, and the other two up to 40 s later.
+Each such change, and each return of a rested member, cost a step of 3.3 s for 2 s of training. An earlier state had trained 55% among 160, with a pause of 15 s at first.
 
 **Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue.
 `tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows one long sum from the same trigger, and not the minute.

@@ -31,6 +31,8 @@ def _ranks(packed: bytes) -> frozenset[int]:
 class Tallies:
     def __init__(self, context: Context, attempts: Attempts) -> None:
         self._context, self._attempts, self._round = context, attempts, context.view.round
+        self._gathered: tuple[object, list[int] | None] = None, None
+        """The checksums that were last heard, and the contributors' among them."""
 
     def own(self, is_upward: bool = False) -> Tally | None:
         """Only children are added in, so that no count comes round again."""
@@ -40,8 +42,10 @@ class Tallies:
         headway, below = attempts.headway, attempts.tallies(map(context.peer, context.children()))
         moved_bytes = headway.moved_bytes + sum(each.moved_bytes for each in below)
         lacks, quiet = self._lacks_of(context.children() if is_upward else ())
-        rates = {rank: rate for each in below for rank, rate in each.rates.items()}
-        checksums = {rank: entry for each in below for rank, entry in each.checksums.items()}
+        rates, checksums = dict[int, int](), dict[int, int]()
+        for each in below if is_upward else ():
+            rates |= each.rates
+            checksums |= each.checksums
         if context.ranked:
             rank = context.topology.rank[context.me.name]
             if is_upward and (own := self._lack()):
@@ -83,12 +87,15 @@ class Tallies:
         context, plan, own = self._context, self._attempts.plan, self._attempts.headway.checksum
         if own is None or plan is None:
             return []
-        known = dict[int, int]()
-        for each in self._heard():
-            known |= each.checksums
-        own_rank = context.topology.rank.get(context.me.name)
-        others = _ranks(plan.contributors) - {own_rank}
-        return [own, *map(known.__getitem__, others)] if known.keys() >= others else []
+        heard = [each.checksums for each in self._heard()]
+        if self._gathered[0] != (plan.attempt, heard):
+            known = dict[int, int]()
+            for each in heard:
+                known |= each
+            others = _ranks(plan.contributors) - {context.topology.rank.get(context.me.name)}
+            found = [*map(known.__getitem__, others)] if known.keys() >= others else None
+            self._gathered = (plan.attempt, heard), found
+        return [] if self._gathered[1] is None else [own, *self._gathered[1]]
 
     def is_seconded(self) -> bool:
         """Whether another member holds the same total as this one."""
@@ -165,5 +172,7 @@ class Tallies:
         return struct.pack(f"<{len(ranks)}H", *ranks)
 
     def _named(self, packed: bytes, among: int) -> tuple[str, ...]:
+        if not packed:
+            return ()
         ranks = struct.unpack_from(f"<{len(packed) // 2}H", packed)
         return tuple(self._context.view.slots[rank] for rank in ranks if among >> rank & 1)

@@ -49,6 +49,9 @@ class Knocker:
         self._doors: dict[Member, _Door] = {}
         self._known: Mapping[str, Member] = {}
         self._at_once = _AT_ONCE
+        self._roles: object = None
+        self._is_at_rest = False
+        """Everybody that it is to try has been reached."""
 
     def walled(self) -> None:
         """Notes that a pull reached only one proven member, as a failed knock at all the others.
@@ -62,10 +65,13 @@ class Knocker:
         for name in itertools.islice(names, _WALLED):
             if name != context.me.name and view.members[name] not in self._doors:
                 self._doors[view.members[name]] = _Door(-math.inf, failed=True)
-                self._at_once = _WALLED
+                self._at_once, self._is_at_rest = _WALLED, False
 
     def poll(self) -> None:
         context, view, now = self._context, self._context.view, self._context.clock.now
+        is_same = view.members is self._known and (view.voters, view.undialable) == self._roles
+        if is_same and not view.undialable and self._is_at_rest:
+            return
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
         newcomers = self._newcomers()
         marked = dict.fromkeys((*self._near(), *self._marks_to_renew()))
@@ -92,7 +98,8 @@ class Knocker:
         for member, door in due[: _WALLED if is_founding else self._at_once]:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
-        self._at_once = _AT_ONCE
+        self._at_once, self._roles = _AT_ONCE, (view.voters, view.undialable)
+        self._is_at_rest = all(door.reached and door.since == math.inf for door in doors.values())
 
     def _crowd(self) -> int:
         """How many are new to a voter with this worker: the other newcomers, or else everybody."""
@@ -147,6 +154,7 @@ class Knocker:
             if door.reached and member.address == address:
                 spread_s = self._spread_s(len(self._context.view.members))
                 self._doors[member] = _Door(self._context.clock.now + spread_s)
+                self._is_at_rest = False
 
     def answered(self, member: Member, reached: bool | None, hops: int) -> Knocked | None:
         """What to tell the leader. `reached` is None if its host answered, and it did not."""

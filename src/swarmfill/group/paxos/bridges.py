@@ -16,9 +16,9 @@ from swarmfill.group.paxos.acceptor import LogReplica
 
 def sought(context: Context) -> tuple[str, ...]:
     """As `PeerState.seeks` has them."""
-    view = context.view
-    unheard = tuple(name for name in view.voters if context.voter and not context.trusts(name))
-    return unheard if len(view.voters) - len(unheard) < view.majority else ()
+    if not context.voter or context.has_majority(context.trusts):
+        return ()
+    return tuple(name for name in context.view.voters if not context.trusts(name))
 
 
 def asked_for(context: Context) -> list[str]:
