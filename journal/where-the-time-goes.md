@@ -115,3 +115,10 @@ So a backlog is repaid at a twentieth of real time, and the overlap stays spent.
 - **A new deal is expensive.** The first step after 30 links had slowed took 15 s, and the longest after the cut 10. A new plan still resends all totals, over cold edges.
 - **Admitting a crowd changes the deal again and again,** and the steps of those minutes took 2.7 to 3.3 s.
 - **A pull wastes 0.6 to 1.1 GB of 7.7,** where it wasted 0.2 to 0.7 beside a group that hardly stepped. This has not been traced.
+
+## The next questions
+
+They were written before the machines were borrowed.
+
+- Is a pile-up slow because its joiners share 32 cores, or also when each has a machine? That takes 31 machines.
+- Do sums that run ahead of the log, and steadier deals, give a group slack where rates wander? The simulator and one machine have both missed that before. It takes 40 machines for each draft, and 160 for the last.
