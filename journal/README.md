@@ -26,6 +26,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A checkpoint of a streaming run is kept by copy on write](copy-on-write.md). A donor copies a part only when a sync is about to overwrite it, so training goes on during a checkpoint.
 - [A pull that does not poll](event-driven-pull.md). The puller plans only when something has come or is late, which took it from 100 turns a second to under 20. Crowds are still bound by cores.
 - [Parts that are kept packed](packed-stock.md). A holder or donor with memory to spare keeps its parts packed, which halves what a join costs it.
+- [Bytes that come twice cost time on real machines](wasted-bytes-on-real-machines.md). Ordering only a window, and leaving far donors out near the end, cut the waste from up to 44% to 6%.
 
 ### A joiner's start and admission
 
@@ -48,6 +49,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A crowd is a swarm](swarm.md). Near joiners announce what they fetch and share it, so the state crosses their common link once or twice. The aims for time were missed.
 - [What a crowd costs](crowd-costs.md). Six savings took the pile-up's p95 from about 8 s to 6.3, against an aim of 3.
 - [A start that is linear in the crowd](linear-start.md). A swarm's size follows the bytes, and a busy member passes newcomers on, so 1,000 real workers are in after 27 s.
+- [A donor grants its streams in the handshake](granted-streams.md). A storm of streams made the pile-up's longest step, which fell from over 2 s to about 1.
 
 ### Where the time goes
 
@@ -110,6 +112,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The next step's sum starts while the present one is decided](two-sums-in-flight.md). Only the values run a step ahead, which took the training lost beside a 1 Gbps link from 29% to 1%. **Replaced** by [offers-travel-once.md](offers-travel-once.md).
 - [Sums in which a bad link or machine costs only its own work](deadlines.md). Nobody waits for a receiver, a late contributor costs one offer, and an owner is unseated seldom and on firm evidence.
 - [An offer travels once, and a late member still receives](offers-travel-once.md). Offers are deposited with their owners as they are made, so a new plan resends only the stripes that have moved.
+- [Sums that run ahead of the log](sums-ahead-of-the-log.md). Each slot has a sum of its own, which belongs to a series of like plans and not to a step, so links no longer idle while a step is decided.
+- [Deals that change seldom, and move only what must move](steady-deals.md). A stripe changes its owner only on need, and slow owners are no longer taken for broken routes.
 
 ## Wrong and lost states
 
@@ -150,7 +154,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A worker of several processes](ranks.md). Rank 0 runs the adapter on whole tensors, and the ranks exchange their rows through shared memory.
 - [From a process's start to its first counted gradient](torch-start.md). With `worker.ready()`, a joiner's first gradient counts about two steps after its join, and none is dropped.
 - [Judging a parameter by its placements](placements.md). Each rank's values follow from the placements alone, so any mesh within a host trains in one run.
-- [A pinned ring between the GPUs and the outer state](pinned-ring.md). Parts pass through shared slots that every rank pins. The host's time between steps fell by a third, which still misses the aim.
+- [A pinned ring between the GPUs and the outer state](pinned-ring.md). Parts pass through shared slots that every rank pins. The host's time between steps is now plain FSDP2's, and the GPUs idle for 4% on paper, against an aim of 2.
 
 ### Restoring
 
@@ -188,6 +192,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Steps in which nobody has a batch](empty-steps.md). They do not count as the program's steps, so a stall no longer shortens a run.
 - [A schedule that follows the samples](schedule-by-samples.md). The scheduler goes by the group's reported samples and a guess at the rest, and a run that goes by steps is warned.
 - [A mixture is one line of positions for each set of labs](mixtures.md). Positions are computed into sources, epochs and blocks, so the rules for bad batches stay as they were.
+- [Each worker has a reserve, which is not dealt yet](reserves.md). It cut the bytes read from 41 times those used to 1.6, and changes of weights still come on time.
 - [A usual note opens no account, and is not judged in full](plain-notes.md). Tables for the leases and a short cut in the screening took a sync among 1,000 from 43 ms to about 15.
 
 ### Training tools
@@ -197,6 +202,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The best metric and early stopping](tools-decisions.md). Both are a tally in the replicated state, so joiners have them and all workers stop together.
 - [The state of a program's own callbacks](callbacks-states.md). A registered state is the group's, so the group waits for late trainers, and one that misses a step loads it.
 - [Thin connectors for torchtitan and Trainer](thin-connectors.md). Each feeds its tool from `batches` and puts `commit` in the optimizer's place, and shares no other state.
+- [A second test of the trainers](trainers-under-faults.md). Runs of both tools under faults lost no sample. Nine faults were found and fixed, among them a finished run with no checkpoint.
 
 ## Operating
 
