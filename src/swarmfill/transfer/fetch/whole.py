@@ -58,6 +58,7 @@ class Whole(Join):
         self._choice: Choice | None = None
         self._vote: Vote | None = None
         self._failures = self._misses = 0
+        self._chosen_at = now
         self._attached_at, self._lost_s = now, 0.0
         """When this attempt began to write, and the time lost in earlier ones or held back."""
         self._layouts: set[bytes] = set()
@@ -143,7 +144,7 @@ class Whole(Join):
     def _attempt(self, choice: Choice) -> Task[Pulled | None]:
         """None if all that it did was to prepare the next attempt."""
         shape, target, ledger = choice.shape, self._target, Ledger(choice.shape, choice.step)
-        self._choice, self._unfit = choice, set()
+        self._choice, self._chosen_at, self._unfit = choice, self.now, set()
         planner = self._stage(ledger, max(1, len(shape.sizes) // self.shards) if self.shards else 1)
         if choice.stay and not self._own:  # No trainer is to wait for work on the joiner's disk.
             ledger.presume()
@@ -437,7 +438,8 @@ class Whole(Join):
         if pauses and not self._cover.slow and self._would_stay_long(choice):
             self._cover.slow = True
             raise Restart("training would wait for too long")
-        draft, stuck = self._ledger.drafts.get(WHOLE), self.now - self._moved_at > _STUCK_S
+        since = self._moved_at if self._sink else self._chosen_at  # Another pull may have the room.
+        draft, stuck = self._ledger.drafts.get(WHOLE), self.now - since > _STUCK_S
         if draft and choice.holds and planner.donors and stuck and planner.lacks_room(draft):
             raise Restart(f"no live donor holds all of step {choice.step}")
 
