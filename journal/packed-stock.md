@@ -19,7 +19,7 @@ A donor with a large budget has a second range of slots, its *stock*. While it s
 A stocked copy outlives the check against its seal, so two things could make it wrong. A part that is repaired under its old version clears the stock.
 A bit that flips in the stock fails the joiner's checksum. A donor that is asked for one stocked shard a third time therefore clears its stock and ends the session, and the joiner dials again and gets fresh copies.
 
-The simulator's donors have no stock. `tests/transfer/test_stock.py` plays these cases on real links.
+Half of [the simulator's](simulated-turns.md) sealed workers have a stock, and `tests/transfer/test_stock.py` plays these cases on real links.
 
 ## Its gain
 

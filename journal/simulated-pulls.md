@@ -30,7 +30,7 @@ even from another joiner, and the slot again when it is sent. So a slot that is 
 and not only after the last check has mended its effect.
 
 Ticks of 50 ms while nothing flows were a mistake. A whole pull allows 20 ms for its orders to go out, and missed
-its step. Ticks now grow with a pull's age, as the real ones do. The number of streams is fixed, since production
+its step. Ticks then grew with a pull's age, as the real ones did, and seeded stories [now have none](simulated-turns.md). The number of streams is fixed, since production
 takes it from the machine's cores, and a seed must replay anywhere.
 
 ## What it found

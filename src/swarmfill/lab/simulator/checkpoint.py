@@ -7,7 +7,7 @@ from typing import Protocol
 from swarmfill.errors import JoinRefused
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.environment import Environment
-from swarmfill.lab.simulator.puller import Puller
+from swarmfill.lab.simulator.puller import puller_for
 from swarmfill.lab.simulator.target import Target
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer.fetch.join import Calls
@@ -34,7 +34,7 @@ class Checkpoint:
         world.checkpoints.append(self)
         world.trace(self.name, f"pulls from {' '.join(neighbors)}")
         terms = Terms(self.name, neighbors, world.chance.randbytes(8), discovery=True, salvage=True)
-        self._puller = Puller(world, self.name, self.lane)
+        self._puller = puller_for(world, self.name, self.lane)
         whole = self._puller.start(Whole, terms, Target(world, self, whole=True), Calls())
         self._puller.run(whole.pull(reuse=False), self._ended)
 

@@ -90,6 +90,11 @@ class Job:
     """What trainers say of each gradient, as if they trained on during its sum."""
     gives_early: bool = False
     """Trainers give most gradients a step ahead, and now and then another than they commit."""
+    on_events: bool = False
+    """Pulls take only the turns that real ones do. Otherwise a timer gives them more, on whose
+    timing some staged stories rest: see journal/simulated-turns.md."""
+    stocks: bool = False
+    """Half of the workers that have seals and no tight budget keep their parts packed."""
 
     @property
     def first_state(self) -> Blocks:

@@ -10,7 +10,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.environment import Environment
-from swarmfill.lab.simulator.puller import Puller
+from swarmfill.lab.simulator.puller import puller_for
 from swarmfill.lab.simulator.state_reader import Serving, StateReader
 from swarmfill.lab.simulator.target import SpareTarget, Target
 from swarmfill.roots import Table
@@ -60,7 +60,7 @@ class _Spare:
 class Pulls:
     def __init__(self, world: Environment, worker: Pulling) -> None:
         self._world, self._worker = world, worker
-        self._puller = Puller(world, worker.name, worker.lane)
+        self._puller = puller_for(world, worker.name, worker.lane)
         self._calls = Calls(worker.pinned, self._progressed, self._offer, self._claim)
         self._terms: Terms | None = None
         self._wall = Wall()
@@ -77,6 +77,10 @@ class Pulls:
 
     def perform(self, effect: Effect, done: Callable[[object], None]) -> None:
         self._puller.run(self._answer(effect), done)
+
+    def wake(self) -> None:
+        """Has a rolling pull's `fetch` return, since the worker has news."""
+        self._puller.wake()
 
     def release(self) -> None:
         self._terms = self.rolling = self.target = None

@@ -57,6 +57,8 @@ def play(
         shared_uplink=kind in ("crowd", "storm") and chance.random() < 0.4,
         discovery=chance.random() < 0.8,
         sliced=True,
+        on_events=True,
+        stocks=True,
         striped=seed % 3 == 0,
         gives_early=seed % 6 == 0,
         period_s=0.4 * (seed % 12 == 0),
