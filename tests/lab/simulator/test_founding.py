@@ -58,9 +58,10 @@ def test_the_founder_may_die_while_the_last_founders_are_being_tried(undialable)
     take_steps(world, 5)
 
 
-def test_no_founder_is_seated_untried_although_a_crowd_arrives_together():
+@pytest.mark.parametrize("on_events", [False, True])
+def test_no_founder_is_seated_untried_although_a_crowd_arrives_together(on_events):
     hidden = [Host(f"h{n}", "far", nat="lab") for n in range(8)]
-    world = World(0, Job())
+    world = World(0, Job(on_events=on_events))
     world.launch([*(Host(f"w{n}") for n in range(72)), *hidden])
     world.run_until(lambda: view(world) and view(world).started, "it has not started", 0.02)
     assert not {each.name for each in hidden} - {*view(world).undialable}

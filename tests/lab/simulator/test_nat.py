@@ -284,9 +284,10 @@ def test_an_undialable_newcomer_does_not_stall_a_sum_in_stripes():
     assert_needs_its_rule(story, Reports, "held_back", lambda self: set())
 
 
-def test_a_newcomer_with_no_link_to_the_proposer_is_not_evicted_before_it_can_say_so():
+@pytest.mark.parametrize("on_events", [False, True])
+def test_a_newcomer_with_no_link_to_the_proposer_is_not_evicted_before_it_can_say_so(on_events):
     def story():
-        world = labs("AAAAA", rejects=True)
+        world = labs("AAAAA", rejects=True, on_events=on_events)
         assert view(world).proposer == "w0"
         world.network.hosts["w0"] = replace(world.network.hosts["w0"], forwarded=False)
         last = view(world).voters[-1]  # The proposer asks the first two about the silent.
