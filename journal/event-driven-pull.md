@@ -77,7 +77,7 @@ Much else changed between them, so the gain is not this entry's alone. Core-seco
 | ... bytes on the uplink, over the state's size | about 0.9 | 1.36, 1.27 | **1.23, 1.06, 1.01** |
 | ... core-seconds for a join | | 4.8, 4.5 | 4.1, 3.9, 3.8 |
 
-One crossing is 0.70 of the state, since it is packed, and the updates add about 0.15. **Every target is missed, and the longest step of `pile-up` got worse.** Why it did was not traced.
+One crossing is 0.70 of the state, since it is packed, and the updates add about 0.15. **Every target is missed, and the longest step of `pile-up` got worse.** [A later entry](granted-streams.md) traces that, and tries both of the changes that this one ends with.
 
 Single joins are no slower. Over 24 generated joins of 300 MB with churn, the mean was 561 ms just before the change to events, 556 just after it, and 548 at 390ff963.
 

@@ -56,3 +56,64 @@ Two small changes followed from counting what one joiner of `lost-region` sends.
 | --- | --- | --- |
 | A donor that is heard anyway is pinged every 2 s, and not every 0.5. | 374 pings and answers | 106 |
 | Peers share an update in eight pieces, while those are between 128 and 512 KiB. | 494 requests and pieces; 450 polls of the node | 283; 359 |
+
+## A joiner's sidecar no longer goes first
+
+A sidecar raised its priority as soon as it had loaded, where that is allowed. So 25 of them went before the members' trainers, although nobody waits for a joiner. It now does so at its admission.
+These are three runs of each in turn on the 32 cores. The host of the first run before the change was busy. The runs of `lost-region` after it also had the rarer news of the next table, which gained nothing.
+
+| | before | after |
+| --- | --- | --- |
+| `lost-region`: longest step, s | 1.4, 1.6, 1.4 | 0.90, 0.92, 0.92 |
+| ... training lost, s | 2.1, 2.2, 2.2 | 1.2, 1.3, 1.0 |
+| ... last join, s | 4.6, 4.8, 4.5 | 4.6, 4.7, 4.4 |
+| `pile-up`: longest step, s | 1.8, 1.1, 0.96 | 0.91, 0.95, 1.0 |
+| ... p95, s | 8.3, 5.7, 5.8 | 5.0, 5.1, 5.8 |
+| ... bytes wasted by all joiners, in states | 1.2, 0.6, 0.6 | 1.3, 1.2, 1.1 |
+
+## What failed
+
+b76a68b9 has these behind variables of the environment. Each ran three times in the same benchmark, to be read beside the last table's second column, whose `pile-up` cost 4.8, 4.8 and 5.6 core-seconds a join.
+
+| attempt | p95, s | core-seconds for a join | longest step, s | why it failed |
+| --- | --- | --- | --- | --- |
+| `pile-up` with a sparse swarm, of 8 peers | 5.4, 5.8, 5.6 | 5.2, 5.3, 5.4 | 1.1, 1.1, 1.1 | The joiners save nothing that can be measured, and the members send 17 states in place of 13. |
+| `lost-region` with 12 peers | 5.6, 5.7, 4.7 | 4.2, 4.5, 3.5 | 0.8, 0.8, 0.8 | The uplink carries 1.6 to 1.8 states. Relaying the claims would mend that, and add messages. |
+| `pile-up` from four peers at a time, on one stream each | 5.6, 5.3, 5.6 | 5.3, 5.5, 5.4 | 0.8, 0.8, 0.9 | It saves a tenth of the packets, and no time. |
+| `lost-region` with news every 0.25 s and turns half as often | 4.6, 4.7, 4.4 | 3.5, 3.8, 3.5 | 0.9, 0.9, 0.9 | The same cost as before. |
+| `pile-up` with joiners' sidecars and loops at a low priority | 6.0, 7.8, 6.0 | 5.8, 7.6, 5.8 | 0.8, 0.9, 0.8 | The joins are a fifth slower. |
+
+## The limit of one machine
+
+The crowd keeps all 32 cores busy, so its time is its core-seconds over 32, and 2.5 s allow 3.1 for each of `pile-up`'s 26 joins. These are the sampled core-seconds of one join there, in three runs.
+
+| | core-seconds | does it shrink with fewer decisions? |
+| --- | --- | --- |
+| The lab's links, with the receivers' TCP | 1.3 | No. A joiner gets 13,500 packets, and sends about as many. |
+| The streams: cipher, packing, copies and waking, at both ends | 0.7 to 1.0 | No |
+| The sidecar's start, which takes 0.2 on an idle machine | about 0.55 | No. `prepare` moves it off the clock. |
+| Copies into the donors' pools | about 0.3 | No |
+| The members' and new members' checks of their own states | 0.6 to 0.8 | Only with the time. This job hashes all 300 MB twice in each step. |
+| The pull's turns, the group's polls, messages, handshakes and the lab's trainer | about 2.1 | Yes |
+
+The first four come to 2.9 to 3.2, so the target is the limit of a join that decides nothing, and today's is within twice that. The last row's profile is flat.
+The step is near its limit too. In the second after the last join, the 40 members take 0.66 to 0.73 s for one on these cores, against a target of 0.6.
+
+`lost-region` costs 4.8 core-seconds with the lab's links, which is 3.8 s of the machine, and 1.2 times its bound is 2.9 s. It now takes 1.8 to 2.0 times the bound.
+That is no regression, since 87b1b0e9 took [2.5 to 2.9 times](crowd-costs.md#an-idle-peer) on 32 cores. A figure of 1.48 was once quoted for it, whose method is not recorded.
+With clocks slowed to a third on eleven busy cores it takes 1.6 to 1.7 times. There the uplink is full from 0.9 s until 2.9, and the last parts then take 0.5 s to spread.
+
+## On separate machines
+
+The question was whether the pile-up is slow anywhere but on shared cores. `benchmarks.crowd.pile_up` ran at a4f35e63, before the changes above, on 31 machines of 4 cores in one site.
+Six were donors, and one joiner's command started too late to take part. Each column is one round of 24 joins of 300 MB.
+
+| | target | first | second | third |
+| --- | --- | --- | --- | --- |
+| joins, s: half; 95%; last | | 1.75; 1.87; 1.92 | 1.43; 1.88; 2.18 | 1.38; 1.54; 1.56 |
+| plain TCP for the same crowd, with 4, 16 and 2 streams from each donor | | 1.43; 1.96; 2.32 | 1.90; 3.18; 3.29 | 1.18; 1.45; 1.59 |
+| the joins' p95 over plain TCP's best | 1.5 | 1.29 | 1.30 | 1.06 |
+| training that the founder lost, s | 0.5 | 0.13 | 0.08 | 0.05 |
+| a joiner's core-seconds, its sidecar's included | | 3.2 | 2.5 | 2.3 |
+
+So both targets are met there.

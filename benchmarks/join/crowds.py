@@ -14,6 +14,7 @@ and hashing. The lab's links are counted apart.
 from __future__ import annotations
 
 import argparse
+import collections
 import contextlib
 import itertools
 import json
@@ -41,11 +42,20 @@ def with_joiners(story: dict, count: int) -> None:
         name = join["host"] if number < len(joins) else f"extra{number}"
         story["hosts"].append(hosts[join["host"]] | {"name": name})
         story["events"].append(join | {"host": name})
+    names = {each["name"] for each in story["hosts"]}
+    story["links"] = [each for each in story.get("links", ()) if {each["a"], each["b"]} <= names]
+
+
+def lose_a_donor(story: dict, after_ms: float) -> None:
+    """The one that most joiners list dies silently."""
+    listed = collections.Counter(name for each in story["events"] for name in each["neighbors"])
+    at_ms, ((victim, _),) = story["events"][0]["at_ms"] + after_ms, listed.most_common(1)
+    story["events"].append({"do": "kill", "hosts": [victim], "silent": True, "at_ms": at_ms})
 
 
 def fail_a_third(story: dict, after_ms: float) -> set[str]:
     """They die, die silently, pause and hang, by turns. Gives their names."""
-    victims = [each["host"] for each in story["events"][::3]]
+    victims = [each["host"] for each in story["events"] if each["do"] == "join"][::3]
     at = {"at_ms": story["events"][0]["at_ms"] + after_ms}
     pause = {"do": "pause", "for_ms": story["duration_ms"]}
     faults = {"do": "kill"}, {"do": "kill", "silent": True}, pause, pause | {"trainer_only": True}
@@ -85,6 +95,7 @@ def main() -> None:
     parser.add_argument("--joiners", type=int)
     parser.add_argument("--streaming", action="store_true", help="whatever the scenario says")
     parser.add_argument("--fail", action="store_true", help="a third of them, midway")
+    parser.add_argument("--lose-donor", action="store_true", help="midway")
     parser.add_argument("--state-scale", type=float, default=1.0)
     parser.add_argument("--rate-scale", type=float, default=1.0, help="of links and updates")
     parser.add_argument("--timeline", action="store_true")
@@ -103,6 +114,8 @@ def main() -> None:
     crowd = {each["host"] for each in story["events"] if each["do"] == "join"}
     slowdown = options.state_scale / options.rate_scale
     story["duration_ms"] *= max(1, slowdown)
+    if options.lose_donor:
+        lose_a_donor(story, 1400 * slowdown)
     awaited = crowd - (fail_a_third(story, 1400 * slowdown) if options.fail else set())
 
     readings, first_ms = [], min(each["at_ms"] for each in story["events"] if "at_ms" in each)
