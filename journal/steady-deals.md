@@ -77,6 +77,19 @@ Each was switched off in turn, under four faults with two seeds.
 | The growing bans and patience for owners | No difference beyond the seeds' | Kept, since sums that trainers wait for still give stripes back. |
 | Cells, new plans and rests | | Kept. [Parcels](deadlines.md#the-options) would have replaced them, and were not built. |
 
+## The leader's time
+
+Among 1,000 simulated members on a busy machine, the polls took these milliseconds for each sync, in one run each (`fault_table --size 1000 --sync-mb 0.3 --seconds 1.6 calm` plays the same, in about ten minutes). They leave out decoding and the sums' own threads.
+
+| | aim | before | after |
+| --- | --- | --- | --- |
+| The leader | 60 | 91 | 73 |
+| The other eight voters | 15 | 19 to 23 | 19 to 23 |
+| The busiest of the rest; the median | 15 | 13; 4.2 | 14; 4.1 |
+
+The choice of voters and the gathered checksums are now remembered, only upward heartbeats carry a subtree's checksums and rates, and a count of voters stops at the majority. **The aims are not met.** A voter polls 40 times for each sync, and each poll builds a state for all of its twenty peers.
+The leader's largest parts are the selection, which weighs every member's root, and those same polls. A record has 29 KB here, with short notes, and still has an entry for each member and no summary for a region.
+
 ## What failed on the way
 
 - **A fixed rest of 10 s between deals,** unless an owner was overloaded. Where rates wander somebody always is, and eight steps in a row had a new deal.

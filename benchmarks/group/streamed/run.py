@@ -15,6 +15,7 @@ from swarmfill.lab.simulator.model import GRADIENT, Host, Job
 
 _LOG_BYTES = 27e9 / 16
 """What a worker of a 7B run keeps."""
+_AT_ONCE = 200
 _FILLERS = "_MOST_BYTES", "_LEAST_BYTES", "_GUESSED_BYTES"
 
 
@@ -26,6 +27,19 @@ class _HistoryChecker(Checker):
 
     def _check_proven_members(self, run, before, record) -> None:
         pass
+
+
+def _launch(run: world.World, hosts: list[Host]) -> None:
+    """A very large group comes ten at a time. All at once, its pulls take very long to simulate."""
+    if len(hosts) <= _AT_ONCE:
+        run.launch(hosts)
+        return
+    run.network.hosts |= {host.name: host for host in hosts}
+    run.workers[hosts[0].name] = Trainer(run, hosts[0], (), founding_size=len(hosts))
+    for first in range(1, len(hosts), 10):
+        for host in hosts[first : first + 10]:
+            run.join(host, [*{hosts[max(first - back, 0)].name: None for back in (30, 31)}])
+        run.timeline.run(0.1)
 
 
 @contextlib.contextmanager
@@ -51,7 +65,7 @@ def streaming(hosts: list[Host], sync_bytes: int, overlap: int, seed: int) -> It
         run.sync_bytes, run.overlap, run.ledger = sync_bytes, overlap, Ledger()
         run.victim = "leaf"
         run.checker.calm = False  # Its promises for calm runs are those of blocking steps.
-        run.launch([each for each in hosts if not each.stable])
+        _launch(run, [each for each in hosts if not each.stable])
         run.run_until(lambda: len(run.checker.step_times) > 1, "the run did not start")
         for host in hosts:
             if host.stable:

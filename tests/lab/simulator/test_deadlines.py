@@ -84,7 +84,7 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
 def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
     def story():
         with run("abcd" * 2, 36_000_000, overlap=33) as world:
-            world.timeline.run(3)
+            world.timeline.run(3.2)
             sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
             assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
 
