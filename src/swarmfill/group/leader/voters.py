@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
-from typing import ParamSpec
 
 from swarmfill.group.log.records import Member
 
@@ -13,25 +12,6 @@ LEAST_STABLE = _LEAST_MACHINES = 3
 """Fewer would not survive the death of one of them."""
 
 
-_P = ParamSpec("_P")
-
-
-def _remembering(choice: Callable[_P, tuple[str, ...]]) -> Callable[_P, tuple[str, ...]]:
-    """A choice sorts the whole group, and most steps repeat the last. Its arguments are unhashable,
-    and nobody changes them afterwards."""
-    last: tuple[object, tuple[str, ...]] = None, ()
-
-    def remembered(*given: _P.args, **named: _P.kwargs) -> tuple[str, ...]:
-        nonlocal last
-        facts = given, named, [[*each] for each in given if isinstance(each, dict)]  # In order.
-        if (found := last)[0] != facts:
-            found = last = facts, choice(*given, **named)
-        return found[1]
-
-    return remembered
-
-
-@_remembering
 def choose(
     members: Mapping[str, Member],
     seasoned: Collection[str],
