@@ -75,13 +75,15 @@ new description for each of 291 results. A tenth was checks and the norm, which 
 - **torchtitan's own clipping is left out.** It read the gradients twice and wrote them once for its
   log alone, which is 3.4 ms of a GPU on paper. Its host time was not measured.
 
-These are three alternating runs with two ranks, on 32 quiet cores of an AMD EPYC, in milliseconds.
-Those with eight ranks ran into their limit of 60 s, both before and after.
+These are three alternating runs each, on 32 quiet cores of an AMD EPYC, in milliseconds. Each is the
+median of 30 steps with two ranks, and of 9 with eight, where 30 ran into a limit of 60 s.
 
 | | plain, streaming | times as long | idle | of a step |
 | --- | --- | --- | --- | --- |
-| before (d4a305bc) | 20, 32; 20, 26; 23, 36 | 1.59, 1.31, 1.54 | 31, 26, 34 | 6.4 to 8.5% |
-| now | 27, 25; 23, 20; 21, 21 | 0.91, 0.84, 1.01 | 18, 16, 16 | 3.9 to 4.5% |
+| 2 ranks, before (d4a305bc) | 20, 32; 20, 26; 23, 36 | 1.59, 1.31, 1.54 | 31, 26, 34 | 6.4 to 8.5% |
+| 2 ranks, now | 27, 25; 23, 20; 21, 21 | 0.91, 0.84, 1.01 | 18, 16, 16 | 3.9 to 4.5% |
+| 8 ranks, before | 47, 52; 38, 45; 41, 46 | 1.09, 1.17, 1.15 | 51, 43, 45 | 10.7 to 12.8% |
+| 8 ranks, now | 34, 35; 41, 39; 35, 35 | 1.02, 0.95, 1.00 | 29, 32, 28 | 7.0 to 8.0% |
 
 For each change's own gain, the variants took turns from step to step within one run. These are
 three such runs with two ranks, on three very busy cores, where plain FSDP2 took 30, 35 and 35 ms.
@@ -95,16 +97,21 @@ three such runs with two ranks, on three very busy cores, where plain FSDP2 took
 | both, and Adam's lists kept from step to step (a trial) | 26, 29, 26 | 20, 22, 19 |
 | both, and the sync thread starts 15 ms later (a trial) | 24, 25, 25 | 18, 18, 18 |
 
+With eight ranks on 11 very busy cores, the median idle times were 61, 46, 59, 42, 39 and 38 ms, in that order.
+
 Neither trial was kept. The first skips Adam's own checks, and would be wrong after a reset of its
 state. The second delays every sync, and much of its gain is from sharing three cores. A trace on
 calmer cores gave them about 1.4 ms each.
 
 ## What stands in the way of 2%
 
-The host's aim is met, and the GPUs' is missed by half. That trace has 6.5 ms from the first read to
+The host's aim is met, and the GPUs' is missed. That trace, of two ranks, has 6.5 ms from the first read to
 the optimizer's launch, of which about 1.5 are arithmetic that a GPU's host would not do. It has 6 ms
 from the part's copy to the next batch, with three waits between the ranks. No single call in either
-takes over 1.1 ms, so both trials together would reach about 3%. The rest needs two changes that only
+takes over 1.1 ms, so both trials together would reach about 3%. With eight ranks those two
+stretches take 11 to 13 and 13 to 18 ms. They were not traced, but rank 0 has the same work there, and
+each of its five waits is for the slowest of seven others. The norm could ride on the call, and the
+batch's two waits could become one. The rest needs two changes that only
 a GPU can check:
 
 - **Launch the optimizer before the norm is read.** Fused optimizers can clip and skip on the device.

@@ -15,7 +15,7 @@ model that had written none of them. Everything ran on CPUs over gloo, on three 
 | A lab's data stays there | Every rank recorded the samples that reached its model. |
 | Equal bits on any mesh | Each life drew its layout anew, and all ranks' digests must agree at the end. |
 | The export loads | By `from_pretrained`, or by torchtitan's `initial_load_path`, with the same digest. |
-| The schedule follows the data | Each step's rate must be the schedule's, near the group's count of samples. It led that count by 5 steps at most. This was not checked under torchtitan, whose last rates were read instead. |
+| The schedule follows the data | Each step's rate must be the schedule's, near the group's count of samples. It led that count by 8 steps at most. This was not checked under torchtitan, whose last rates were read instead. |
 | Evaluations and logs | No multiple may be skipped, steps rise, losses are finite, and ranks agree. |
 | A spike's source shows | One worker's loss was made to jump, and `status` and its metrics were read. |
 | Bad settings are refused at the start | Joiners had another schedule, plan, length or round, and founders had settings that cannot work. |
@@ -33,6 +33,7 @@ from two labs' pools, and each life had an empty disk. Joiners pulled early, and
 | a plain loop, a mixture, holders | float8 all-gather, tensors, the stand-in device's ring, `outer_device` | 22 | 4 | Two layouts could not join from `meta`. |
 | that again, after the fixes | the same | 36 | 20 | All held. |
 | torchtitan under `torchrun`, after the fixes | as before | 22 | 9 | All held. |
+| `Trainer`, experts, a mixture, holders, after the fixes | also `from_pretrained`'s tensors, experts and FSDP2 | 39 | 22 | All held. |
 
 No run lost a sample or ended with unequal bits.
 
@@ -51,6 +52,8 @@ Each has a test that failed before its fix. No release had any of them.
 | Tensor parallelism without FSDP2 could not join from `meta`, and was told that its weights shared memory. Nor could float8 in one process. | Both get memory. |
 | A fleet could not stop its workers from saving. | `saves=False`. |
 | A joiner's `train_samples_per_second` was too low. | It counts its own steps. |
+
+A run under `torchrun` first seemed to lose 8 samples, but its plan of 133 steps had left them out.
 
 ## Not tested
 
