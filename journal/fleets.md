@@ -84,11 +84,19 @@ No metric has a label for a departed worker. Two tables did grow:
 
 | layer | what an instance does | measured | the most in the first quarter | in the rest |
 | --- | --- | --- | --- | --- |
+| `group` | It joins three stable members in the simulator, and leaves, dies or vanishes. The group rests for 180 s before each look. | Objects that a node keeps | 5,202 | 5,175 |
+| | | Objects that a donor keeps | 122 | 122 |
+| | | Bytes of the view, which the records carry | 3,273 | 3,338 |
+| | | Bytes of a status | 3,292 | 3,296 |
+| `state` | It trains for about five rounds on a mixture with reserves, by its notes to a real outer state. One in twenty dies. | Characters of the sampler's state | 51,388 | 53,231 |
+| | | Characters of the checkpoint's other values | 3,498 | 3,556 |
 | `links` | It signs itself a real certificate, follows a real worker's run, opens a pull and hangs up. | Bytes of `status --json` | 15,553 | 16,900 |
 | | | Bytes of the metrics | 6,748 | 6,750 |
 | | | The sidecar's memory, in MB | 91.2 | 93.3 |
 
-When two of every five workers died in each round, the sampler's state levelled off at about 330 KB. When workers lived for less than a lease, it grew, and sound batches were given up after 16 deaths each. No run trains that way.
+Those characters count each number as one. A first run counted bytes, which rose from 70 to 82 KB as the positions gained digits, and so failed the check.
+
+When a fifth of the workers died in each round, the sampler's state levelled off at about 330 KB. When workers lived for less than a lease, it grew, and sound batches were given up after 16 deaths each. No run trains that way.
 
 ## A recorded run
 

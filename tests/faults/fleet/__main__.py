@@ -111,7 +111,8 @@ class Fleet:
         self.wait(f"{len(ending)} have ended", lambda: not any(x.is_running() for x in ending))
 
     def await_epoch(self, epoch):
-        if len(self.processes) < 20:  # A few workers would take too long at the usual pace.
+        """A few workers would take too long at the usual pace."""
+        if sum(each.is_running() for each in self.processes.values()) < 30:
             (self.folder / "hurry").touch()
         self.wait(f"Epoch {epoch} has ended", lambda: self.last_step()["epoch"] >= epoch)
         (self.folder / "hurry").unlink(missing_ok=True)

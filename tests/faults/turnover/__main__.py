@@ -3,7 +3,7 @@
     python -m tests.faults.turnover group|state|links COUNT
 
 No layer keeps a departed name for longer than its lists have room, so each size must be flat once
-those have filled. 100,000 take about 40, 10 and 20 minutes on one core.
+those have filled. On one busy core, 100,000 take about 80, 12 and 14 minutes.
 """
 
 import contextlib
