@@ -10,5 +10,6 @@ cost the group 0.5 to 2.7 s. Between machines, 41 of 55 joins of 2 GB took over 
 
 **Tried.** [Packing](../packing.md) sends 0.7 of a bfloat16 state, which still leaves 2.2 s and 67 Gbps. With no links in the way, the real job's
 27 GB [took 3.1 s](../timeline-of-a-join.md) on one machine, and 12.4 GB took 1.6 s.
+A streaming run's state is now [pulled during the program's imports](../early-pull.md), so `join` itself takes 0.2 to 0.6 s if the links have brought it by then.
 
 **Test.** `tests/known/test_views.py::test_2_gb_join_within_2_s`
