@@ -118,17 +118,6 @@ def entered(monkeypatch):
     return found
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-def test_prepare_waits_until_the_pull_has_begun_or_failed(config, monkeypatch, has_room):
-    for limit in ("_ANSWER_S", "_HEAD_START_S"):
-        monkeypatch.setattr(f"swarmfill.worker.early.{limit}", 3600.0)
-    if not has_room:
-        monkeypatch.setattr("swarmfill.headroom.free_memory_bytes", lambda: 0)
-    with swarmfill.prepare(config) as preparation:
-        engine = preparation._early._engine
-        assert bool(engine and "pin" in engine._account._phases) is has_room
-
-
 @pytest.mark.parametrize("make", [on_meta, lambda: build(Model())])
 def test_a_join_builds_on_the_copy_and_fetches_nothing_more(founder, config, entered, make):
     with pulled(config) as early:

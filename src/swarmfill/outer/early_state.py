@@ -20,7 +20,7 @@ MODEL_NOTE = "model bytes on the host"
 
 
 def prepare(config: Config) -> Preparation:
-    """Begins as much of a join as needs no state, and returns within a quarter of a second.
+    """Begins as much of a join as needs no state, and does not wait for any of it.
 
     It starts the sidecar, and warms streams from the neighbors. If they train by `StreamingDiLoCo`,
     it pulls their state too, and keeps that current until the program joins.

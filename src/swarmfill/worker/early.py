@@ -24,9 +24,6 @@ from swarmfill.worker.joining.preparation import Prepared
 
 log = logging.getLogger(__name__)
 
-_ANSWER_S, _HEAD_START_S = 0.1, 0.15
-"""How long the program waits for a neighbor's answer, and then for the first orders."""
-
 
 class EarlyPull:
     """A `preparation.Early`. `stand_in` makes a state of the group's layout, with no program."""
@@ -40,7 +37,6 @@ class EarlyPull:
         self._stand_in: StandIn | None = None
         self._engine: Engine | None = None
         self.has_begun = self.has_written = False
-        self._is_wanted, self._is_under_way = threading.Event(), threading.Event()
 
     @property
     def held_bytes(self) -> int:
@@ -51,11 +47,6 @@ class EarlyPull:
             if not (self._thread or self._is_halted):
                 thread = threading.Thread(target=self._run, name="swarmfill-early", daemon=True)
                 self._thread = thread if shortage.try_start(thread) else None
-        self._is_wanted.set()
-
-    def give_head_start(self) -> None:
-        if self._is_wanted.wait(_ANSWER_S):
-            self._is_under_way.wait(_HEAD_START_S)
 
     def close(self) -> None:
         with self._lock:
@@ -119,13 +110,12 @@ class EarlyPull:
 
     def _run(self) -> None:
         try:
-            self._start(self._describe()).pull_early(self._is_under_way.set)
+            self._start(self._describe()).pull_early()
         except Exception as error:
             expected = isinstance(error, SwarmfillError) or shortage.is_shortage(error)
             level = logging.DEBUG if self._is_halted else logging.INFO
             reason = getattr(error, "reason", error)
             log.log(level, "The early pull has ended: %s.", reason, exc_info=not expected)
-            self._is_under_way.set()
             self._drop()
 
     def _describe(self) -> Description:

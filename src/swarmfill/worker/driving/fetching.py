@@ -46,8 +46,6 @@ class Fetching:
         self._keeper, self._pulls = arrays.keeper, arrays.pulls
         self.on_no_run: Callable[[], None] = lambda: None
         self.on_progress: Callable[[Progress], object] | None = None
-        self.on_begun: Callable[[], object] = bool
-        """Runs once a pull's first blocks can land."""
         self._wire_bytes, self._may_look = 0, False
 
     def perform(self, effect: Fetch) -> object:
@@ -104,7 +102,6 @@ class Fetching:
                 if self._life.is_joining:
                     self.on_no_run()
             else:
-                self.on_begun()
                 if loaded.root is not None:
                     self._keeper.loaded(loaded.step)
                 return loaded

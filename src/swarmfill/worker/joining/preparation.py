@@ -51,12 +51,6 @@ class Early(Protocol):
     def begin(self) -> None:
         """Does not wait. Only the first call counts, and none after `close`."""
 
-    def give_head_start(self) -> None:
-        """Waits briefly for its first orders, which need the interpreter's lock.
-
-        The program is about to load PyTorch, which holds that lock for a long time.
-        """
-
     def close(self) -> None:
         """Returns once the group has no trace of it, and its memory is free."""
 
@@ -88,8 +82,6 @@ class Preparation:
         with _lock:
             _waiting.append(self)
         turn.hold(self.close)
-        if self._early and config.neighbors:
-            self._early.give_head_start()
 
     def close(self) -> None:
         """Ends the sidecar and the links, and frees the memory, unless a worker has taken them."""
