@@ -91,6 +91,8 @@ Eight ranks took 1.54 times, which includes their eight interpreters.
 
 ## What stands in the way
 
+[A later entry](join-targets.md) traces these further.
+
 - **The imports are 0.8 to 2 s slower beside the pull,** and 2 to 3 s in untouched memory. It is hardly the interpreter's lock. In one profile on busy cores,
   the pull's two Python threads ran for 0.26 s until the last byte, and the main thread blocked only 324 times. But that thread waited 1.0 s for a core, and ran
   for 5.3 s where the whole start otherwise takes 4.3. So we take it to be the cores, caches and fresh pages that it shares with the streams. A fast pull could be
@@ -115,4 +117,4 @@ Each ran once or twice on `slow`, where membership otherwise came after 6.7 to 7
 ## Tests
 
 The simulator starts some joiners of guarded jobs early. Recorded loads on real processes killed the joiner or its sidecar, flipped a bit, or killed or cut off its donors at each
-stage from the agreed step to the admission, beside handovers, recoveries and a restore. Their judge found no violation.
+stage from the agreed step to the admission, beside handovers, recoveries and a restore. Their judge found no violation, and neither did that of [a repeat](join-targets.md#kills-at-each-stage).
