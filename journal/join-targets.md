@@ -33,14 +33,14 @@ A sync overwrote one in three meanwhile. No other peer could then send the rest 
 In the last two runs of each row, donors pause for their sums. The newest part is the one that a sync will reach last. Taking strictly the newest would have a crowd's joiners all fetch the same part, so there is a choice of eight.
 Waiting to begin again added nothing to that, and was dropped.
 
-Behind a slower link it was far worse. With 31 peers and a link that needs 123 s, no part landed within a round.
+Behind a slower link it was far worse. With 31 peers and a link that needs 123 s, each part took about a round.
 
 | | wasted, % | seconds |
 | --- | --- | --- |
 | The eight newest alone | 126, 125 | 285, 291 |
 | **... and beyond eight parts, only as many as the link carries in about 6 s** | 2.8, 4.3 | 133, 139 |
 
-That limit leaves the first table's times within 0.5 s. Two later runs on 40 machines, which had only the first change, wasted a mean of 0.06 and 0.29 GB. Their crowds differed, so they do not time the change.
+That limit leaves the first table's times within 0.5 s. A later crowd of 39 on 40 machines, which had only the first change, wasted a mean of 0.29 GB. It was a smaller crowd, so it does not time the change.
 
 **The updates remain.** A joiner receives every sync, though on average it holds only half of their parts. They took 37% of the link of a machine that received 0.78 Gbit/s. To skip the rest, the log would need records without their payloads,
 which a joiner could neither check nor pass on to its neighbors. That was not built, and would save at most half of that share in a pull of several rounds.
@@ -54,7 +54,7 @@ The target is 1 s over the longer of the program's own start and the links' boun
 | attempt | result | verdict |
 | --- | --- | --- |
 | The stand-in no longer changes its mapping twice for each part. Each change waited for the mapping threads' faults, and then 5 ms for the interpreter's lock. | Making the worker had taken 0.26 s for 0.85B and 0.52 s for 3B (quiet), and 0.12 to 0.58 (busy). It was timed again only together with the next row, at 0.01 to 0.04 s (busy). | Kept |
-| `prepare` waits until the step is agreed (f07dc122). | That came 0.4 s sooner. But the bytes lagged the import by 0.70, 0.56, 0.70 and 0.71 s, against 0.55, 0.60, 0.67 and 0.61 without it (busy). Loading PyTorch then holds up the next orders. | Taken out. The manual's figures still include it. |
+| `prepare` waits until the step is agreed (f07dc122). | That came 0.4 s sooner. But the bytes lagged the import by 0.70, 0.56, 0.70, 0.71 and 0.60 s, against 0.55, 0.60, 0.67, 0.61 and 0.68 without it (busy). Loading PyTorch then holds up the next orders. | Taken out. The manual's figures still include it. |
 | ... and the first orders reach 0.7 s ahead, on a guessed rate (bdfe23b7). | The last byte came 0.2 s sooner in two prototype runs, and no sooner in two others. On unequal links, one of the model's pulls took 11% over its bound. | Taken out |
 | Dialling before the rest of the library is imported | Not built. The import has 690 modules, and only 0.1 s of it is needless for a pull. The handshakes that it would hide take 0.03 s near a neighbor. | |
 
@@ -79,7 +79,7 @@ Eight ranks took 1.07 s for 3B, of which 0.83 went to the model. Every byte pass
 
 | change | its own gain |
 | --- | --- |
-| No full collection runs in the constructor, or on any rank during `join`. | Three busy runs of four had lost 0.3 to 0.4 s there, and one rank's pause holds up all. None of the seven quiet runs since did. The collection still comes later. |
+| No full collection runs in the constructor, or on any rank during `join`. | Three busy runs of six had lost 0.3 to 0.4 s there, which is what one takes, and one rank's pause holds up all. No run since did. The cause was inferred, and the collection still comes later. |
 | Rank 0 writes its own rows in one pass. | The model took 0.95 s before and 0.83 after (quiet, different hosts). With two ranks on three busy cores there was no gain: 0.74, 1.29 and 0.64 s, against 0.72, 0.72 and 0.70. |
 
 The ranks could read rank 0's memory directly, and save one copy. That was not built. The model is written while the lease is awaited, which took 1.2 to 3 s on separate machines.
@@ -108,7 +108,7 @@ Among 160 machines a step took 2 s, and a joiner's work missed the step after it
 
 Eight threads for the donor's copies, in place of four, made 3B slower: 2.30 s against 1.54. [Packed parts](packed-stock.md) gave 1.49 s, or 1.38 times plain TCP, and then the joiner is the limit.
 
-A donor with its own cores lost 0.02 to 0.15 s of training on shaped links, against a target of 0.1, and up to 0.49 s on loopback. In the latest runs, half or more of any loss over 0.1 s was in the stand-in optimizer, which shares the memory's bandwidth with the pull. A GPU's would not.
+A donor with its own cores lost 0.02 to 0.15 s of training on shaped links, against a target of 0.1, and up to 0.49 s on loopback. In the latest runs, about half of any loss over 0.1 s was in the stand-in optimizer, which shares the memory's bandwidth with the pull. A GPU's would not.
 
 ## Joins of 300 MB
 
@@ -117,9 +117,9 @@ One earlier comparison had them slower than at 87b1b0e9. We repeated it twice, o
 | the host withheld, of the time that it gave | commit | median; slowest of ten, ms | core-seconds |
 | --- | --- | --- | --- |
 | 19% | 87b1b0e9 | 787; 1,222 | 346 |
-| 30% | 8ba925ef | 680; 1,237 | 284 |
+| 30% | e20846cd | 680; 1,237 | 284 |
 | 48% | 87b1b0e9 | 1,043; 1,500 | 299 |
-| 62% | 8ba925ef | 1,113; 2,563 | 284 |
+| 62% | e20846cd | 1,113; 2,563 | 284 |
 
 So these runs give no times, and show no slowdown. The scenario keeps twelve cores busy, since its 22 workers [hash their states in each step](fewer-hashes.md).
 The first repeat also had no bytecode, so that every sidecar compiled its sources. That adds about 0.3 s to a join, and may have been in the earlier comparison too.
