@@ -59,8 +59,9 @@ Two small changes followed from counting what one joiner of `lost-region` sends.
 
 ## A joiner's sidecar no longer goes first
 
-A sidecar raised its priority as soon as it had loaded, where that is allowed. So 25 of them went before the members' trainers, although nobody waits for a joiner. It now does so at its admission.
-These are three runs of each in turn on the 32 cores. The host of the first run before the change was busy. The runs of `lost-region` after it also had the rarer news of the next table, which gained nothing.
+A sidecar raised its priority as soon as it had loaded, where that is allowed. So 25 of them went before the members' trainers, although nobody waits for a joiner. It now does so when it asks to be admitted.
+The first form waited for the admission itself. On a busy machine a lone far join then took 160 to 220 ms after its last byte, against 65. Two pairs of runs with the present form took 147 and 81 ms, against 145 and 98 before either change.
+These are three runs of each in turn on the 32 cores, with the first form. The host of the first run before the change was busy. The runs of `lost-region` after it also had the rarer news of the next table, which gained nothing.
 
 | | before | after |
 | --- | --- | --- |

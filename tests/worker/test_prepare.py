@@ -80,7 +80,7 @@ def test_a_join_takes_over_the_sidecar_and_the_links(config, dials, enter):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
-def test_a_sidecar_goes_first_only_once_its_worker_is_a_member(config, dials):
+def test_a_sidecar_goes_first_only_once_its_pull_has_ended(config, dials):
     (_, sidecar), seen, usual = prepared(config, dials), set(), os.nice(0)
     trainer = Trainer(9)
 

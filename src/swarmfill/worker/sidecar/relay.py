@@ -36,18 +36,6 @@ _SUCCEEDED = events.Stalled("only for this worker, which is leaving. Its success
 _COMMANDS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToSidecar)
 
 
-def _go_first() -> None:
-    """Steps go first on a busy machine, where allowed.
-
-    Nobody waits for a joiner, so it must not hold up the members that share its machine.
-    """
-    for thread in threading.enumerate():
-        with contextlib.suppress(OSError):
-            if thread.native_id:  # On Linux each thread has its own priority.
-                niceness = os.getpriority(os.PRIO_PROCESS, thread.native_id)
-                os.setpriority(os.PRIO_PROCESS, thread.native_id, niceness + _NICENESS)
-
-
 class Relay:
     def __init__(
         self,
@@ -64,7 +52,7 @@ class Relay:
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._figures = pipe.Figures({})
         self._trainers = pipe.Trainers()
-        self._is_leaving = self._trains = self._has_trained = False
+        self._is_leaving = self._trains = self._has_trained = self._is_hastened = False
         self._withheld: events.Admit | None = None
         self._stall = events.Stalled("")
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
@@ -177,6 +165,8 @@ class Relay:
         | pipe.AskCopies,
     ) -> None:
         self._trains |= isinstance(message, events.Found) or message == events.Admit()
+        if isinstance(message, events.Admit):
+            self._hasten()
         match message:
             case pipe.Figures(values=values, meters=meters, join=join):
                 saved = {"saved_at_s": self._figures.values.get("saved_at_s", 0.0)}
@@ -207,6 +197,18 @@ class Relay:
                 if isinstance(message, events.Follow):
                     self._group.in_order(lambda: self._trainer.send(pipe.Following()))
                 self._group.submit(message)
+
+    def _hasten(self) -> None:
+        """Steps and admissions go first on a busy machine, where allowed.
+
+        During its pull, a joiner must not hold up the members that share its machine.
+        """
+        was_hastened, self._is_hastened = self._is_hastened, True
+        for thread in () if was_hastened else threading.enumerate():
+            with contextlib.suppress(OSError):
+                if thread.native_id:  # On Linux each thread has its own priority.
+                    niceness = os.getpriority(os.PRIO_PROCESS, thread.native_id)
+                    os.setpriority(os.PRIO_PROCESS, thread.native_id, niceness + _NICENESS)
 
     def _has_successor(self) -> bool:
         """A worker that is leaving does not take its place back from a namesake."""
@@ -244,8 +246,7 @@ class Relay:
         elif isinstance(notice, events.Lingering | events.Left):
             self._parting.put_nowait(notice)
         elif isinstance(notice, events.Standing) and notice.member:
-            if not self._admitted.is_set():
-                _go_first()
+            self._hasten()
             self._admitted.set()
             self._has_trained |= self._trains
         with contextlib.suppress(ConnectionError):  # The trainer has ended, which `run` hears.
