@@ -91,8 +91,8 @@ def test_masked_weights_stay_as_they_are_in_a_group(configs, streams, dtype, wid
     mask, start = torch.rand(1000, generator=chance) < 0.5, torch.arange(1000.0) % 2 / 64
 
     def train(index, worker):
-        both = 0
-        while both < 8 and not ended.is_set():
+        both, steps = 0, 8 if width == 4 else 32  # Three levels take longer to move every weight.
+        while both < steps and not ended.is_set():
             models[index][0].grad = (torch.randn(1000) * mask).to(dtype)
             both += len(worker.commit().contributors) == 2
         ended.set()
