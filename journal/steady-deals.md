@@ -63,6 +63,8 @@ Simulated figures are from `python -m benchmarks.group.fault_table`, with one se
 
 **With sums that run ahead, the simulator shows little gain from the columns.** Its deposits are cheap and its rates exact. The two runs on machines had different hosts, and no run of them had the old deal with the new sums.
 
+Among 160 simulated workers on 10 Gbit/s, 30 slow links and a death cost no training in 27 s. The highest lag was 9, and 99% of the slow links' offers counted. Among 24, no fault of the table that was run paused a sound worker, and the lag reached 6 to 13, or 15 for a cut at the leader.
+
 On real processes, eight workers spent 2 to 5% of their time in `commit`, as when calm, while one link fell to 1.4 times the needed rate and a worker then died. The highest lag was 9, and all offers counted. That is one run, on three busy cores.
 
 ## Which remedies could go
