@@ -84,8 +84,12 @@ Wandering rates gained nothing. There one owner or another is always below twice
 **On 40 rented machines,** one run each. Calm steps carried two syncs in 0.78 s, and waited only for the last trainer's offer. A backlog was repaid at 1.04 Gbit/s, where plain TCP gave the median machine 1.24. On slower machines, of 1.09 Gbit/s, a cut between two regions
 left 92 to 95% of training while a backlog was repaid. But each step of a crowd's entry took 2.9 s: 1.4 s for a newcomer's commit, and only then its sum. That led to point 4.
 
+**Sums that trainers wait for** (`benchmarks/group/sums.py --mb 37`) took 287, 272, 262 and 266 ms at 87b1b0e9, and 301, 280, 283 and 256 now, in turn on 32 quiet cores. A third pair of runs had a starved host. The means differ by 3%, which is within the spread,
+so the 9% of [an earlier timing](deadlines.md#figures) was not found again, and no cause was found. `Replica` beside DDP ran past the time that it had been given, and has no new figure.
+
 ## What failed on the way
 
+- **Sending the news at once for gradients that are not deposited, too.** The timing above had it. Without it the sums took 282 and 267 ms, so it gained nothing, and the leader came to rest a slow receiver whose values had counted.
 - **Three steps' worth of deposits ahead, in place of two.** Of six `noisy` seeds, three ended with less lag and three with more. Going ahead in a series' first plan was as mixed.
 - **A later exchange's peers for an earlier wiring.** A member that committed after another had left lost that one's address, and its sidecar ended. A test on real processes found it.
 - **Numbering a new series' sinks straight on from the sender's last.** A late sender can miss a plan that is soon replaced, whose sinks its receivers have opened. They then took its lower numbers for a restart, and closed streams that held its stripes.

@@ -82,7 +82,7 @@ class Attempts:
         """As `PeerState` has it: whether most at or below it hold the total, and whether all the
         contributors there have their checksums."""
         context = self._context
-        if not (self.plan and self._below):
+        if not (self.plan and self.plan.offer_bytes and self._below):
             return 0
         is_spread = 4 * (self._below & self.holders).bit_count() >= 3 * self._below.bit_count()
         giving = int.from_bytes(self.plan.contributors, "little")
