@@ -57,6 +57,15 @@ def test_a_host_with_no_room_for_a_pause_is_refused_before_any_training(
         replica.found(configs[0]).close()
 
 
+def test_the_totals_that_are_summed_ahead_need_room_too(configs, monkeypatch):
+    model = torch.nn.Linear(4096, 4096, bias=False)
+    replica = StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), parts=10)
+    needed_bytes = 2 * 2 * 4096**2 + (5 + 11) * replica.update_bytes()  # A step has one sync.
+    monkeypatch.setattr("swarmfill.headroom.free_memory_bytes", lambda: needed_bytes - 1)
+    with pytest.raises(swarmfill.ConfigError, match=f"{needed_bytes:,} bytes"):
+        replica.found(configs[0])
+
+
 def test_no_room_is_asked_for_pages_that_have_been_written(configs, monkeypatch):
     """By a join that then failed, or with the model's weights for `reuse_state`."""
 

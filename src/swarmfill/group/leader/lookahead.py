@@ -23,6 +23,16 @@ from swarmfill.group.messages import StripePlan
 _AHEAD_SLOTS, _AHEAD_BYTES = 10, 256 << 20
 
 
+def _slots_ahead(offer_bytes: int, count: int) -> int:
+    return min(_AHEAD_SLOTS, _AHEAD_BYTES // offer_bytes, MAX_DEPOSITS - count)
+
+
+def open_bytes(offer_bytes: int, count: int) -> int:
+    """What a sidecar needs for the open sums, beside its updates, in steps of so many slots."""
+    slots = count + _slots_ahead(offer_bytes, count)
+    return slots * offer_bytes if slots > 1 else 0
+
+
 class _Roles(NamedTuple):
     trees: object
     """All that fixes the stripes, and their ways between the owners."""
@@ -102,7 +112,7 @@ class Lookahead:
             return plan
         starts = {name: slot for name, slot in last.starts.items() if slot > plan.first_slot}
         starts |= dict.fromkeys(sorted(each.name for each in new), opened)
-        ahead = min(_AHEAD_SLOTS, _AHEAD_BYTES // plan.offer_bytes, MAX_DEPOSITS - len(plan.slots))
+        ahead = _slots_ahead(plan.offer_bytes, len(plan.slots))
         # A stream takes its sinks in order, so a slot that has been opened stays open.
         ahead = max(ahead, opened - plan.slots.stop)
         return replace(plan, began=last.series, ahead=ahead, starts=starts)

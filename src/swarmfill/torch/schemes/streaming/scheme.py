@@ -28,8 +28,9 @@ from swarmfill.data.leases import Lease
 from swarmfill.data.parts import Cut
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
+from swarmfill.group.leader import lookahead
 from swarmfill.net import forks
-from swarmfill.outer import books, buffers
+from swarmfill.outer import books, buffers, consignor
 from swarmfill.outer.books import Books, Model
 from swarmfill.outer.course import Course, Place
 from swarmfill.outer.dealer import Dealer
@@ -260,7 +261,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         has_weights = how is api.found_now or config.reuse_state
         self._synced.is_budgeted |= preparation.early_bytes(config) > 0
-        require_room(self.update_bytes(), self._synced.room_bytes(has_weights))
+        size, kept_bytes = self._synced.offer_bytes, self._synced.room_bytes(has_weights)
+        if size >= consignor.LEAST_BYTES:
+            kept_bytes += lookahead.open_bytes(size, self._schedule.most_syncs(size))
+        require_room(self.update_bytes(), kept_bytes)
         self._synced.is_budgeted = True
         with self._landing.entering():
             return super()._enter(how, config, **options)
