@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from benchmarks.group.sampler import LABS, Group
 
 SIZE, AT_ONCE = 40, 2
+_DIGITS = re.compile(r"\d{1,32}")
 
 
 def play(_folder):
@@ -17,10 +18,10 @@ def play(_folder):
     group = Group(SIZE, SimpleNamespace(parts=4, sources=3, samples=10**8))
 
     def sizes():
-        """Positions and steps gain digits as any run goes on, so each number counts as one."""
+        """Positions and steps gain digits as any run goes on, so up to 32 digits count as one."""
         states = {"the sampler's state": group.sampler, "the outer state's values": group.outer}
         texts = {name: repr(each.state_dict()) for name, each in states.items()}
-        return {f"characters of {x}": len(re.sub(r"\d+", "0", text)) for x, text in texts.items()}
+        return {f"characters of {x}": len(_DIGITS.sub("0", text)) for x, text in texts.items()}
 
     for number in itertools.count():
         group.speeds[f"lab{number % LABS}/spot+{number:016x}"] = 1

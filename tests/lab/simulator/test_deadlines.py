@@ -81,14 +81,20 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
         costs_only_its_own_work(world, fault, 20)
 
 
-def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
-    def story():
-        with run("abcd" * 2, 36_000_000, overlap=33) as world:
-            world.timeline.run(3.2)
-            sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
-            assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
+def stops_and_goes(per_region, sync_bytes, at_s):
+    with run("abcd" * per_region, sync_bytes, overlap=33) as world:
+        world.timeline.run(at_s)
+        sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
+        assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
 
-    assert_needs_its_rule(story, deadlines, "_FITFUL_S", 99)
+
+def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
+    assert_needs_its_rule(lambda: stops_and_goes(2, 36_000_000, 3.2), deadlines, "_FITFUL_S", 99)
+
+
+@pytest.mark.parametrize("story", [(3, 2_000_000, 0), (3, 36_000_000, 3), (2, 36_000_000, 3)])
+def test_so_it_is_in_other_groups_and_at_other_moments(story):
+    stops_and_goes(*story)
 
 
 def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():

@@ -29,7 +29,7 @@ def test_a_gaussian_comes_back_within_its_widths_error(bits, error, count):
     errors, whole = quantizer.decode(rows)[:count] - values, 6400 if bits == 2 else count
     assert errors[:whole].norm() < error * values[:whole].norm()
     # At 2 bits, the zeros that fill a last block give it three levels.
-    assert (errors[whole:].abs() <= 0.51 * values[6399:].abs().max()).all()
+    assert whole == count or errors[whole:].abs().max() <= 0.51 * values[whole:].abs().max()
 
 
 @pytest.mark.parametrize("bits", [2, 4])
