@@ -270,7 +270,7 @@ A model that had written none of those changes put each back, or replaced it. Th
 | test | now | what it showed |
 | --- | --- | --- |
 | `test_swarm`, a near standby | It joins through each of the three members, with both sizes of update, and the bound is 0.1 for all. | The "neighbor that knows" was the leader. [No member of another region knew](bugs/other-regions-hear-of-no-standby.md), at 87b1b0e9 either, which is also why the bound had once been raised to 0.14. It is fixed, and the share is at most 0.017. |
-| `test_deposits`, a step's time | The early sum's bound is back, for the same job. | [It fails](bugs/deposits-slow-short-steps.md): 0.60 s with deposits and 0.46 s without, where the early sum took 0.29 s. |
+| `test_deposits`, a step's time | The early sum's bound is back, for the same job. | It failed: 0.60 s with deposits and 0.46 s without, where the early sum took 0.29 s. It passes now, with the same job and bound. |
 | `test_slow_links`, a sum's deadline | The member that is left out must also own no stripe. | It passes, and that member is out after 1.2 s, for 1.6 s at 8a0477d0. But it is tried again in the next step, which takes 7.0 s, for 3.4 s then. Neither test bounded that step. |
 | `test_holder`, a holder that the joiner was not given | It patches no threshold, and has a state of over 4 MiB. | It passes. A smaller state dials no peers by design, which `test_crowded_members` pins. |
 | `test_shipments`, the order of shards | At every look, no byte of the later shard may have come before all of the earlier. | It passed 80 of 80 with delays. A test that gets no turn for a quarter of a second would still see nothing. |
@@ -302,7 +302,7 @@ The same model read every hunk that removes a line from `tests/` or `checks/`, w
 
 ## From 0d356107 to 7210d2e7
 
-The same model read the others' changes in this range. Its own, which are the restored tests above and the split of `test_alone`, have had no second reader.
+The same model read the others' changes in this range. Its own, which are the restored tests above and the split of `test_alone`, are in the next section.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -311,3 +311,50 @@ The same model read the others' changes in this range. Its own, which are the re
 | `ranks/test_changes`, `outer_device` | It is accepted with several ranks again, and only rank 0 takes room. | It is the test of 87b1b0e9 again. |
 | `known/test_sums`, a black hole into a region | The expected failure plays two seeds. | It holds, since it must pass for both before the entry closes. |
 | `test_carried_runs`, fresh instances | The holder is up before the trainers start, and no pull may fail first. | It holds, but this test no longer shows that a waiting holder tells a pull why. The next one's `pull` still does. |
+
+## From 0d356107 to 6cbcb265
+
+A model that wrote none of it read every change to an existing test, to the simulator and to the benchmarks' `streamed` and `fault_table`. It played the earlier form of a story wherever this section gives a result, and ran no mutants.
+
+These had become weaker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_deadlines`, a machine that stops and goes | Its story moved three times, in size, in workers and in the fault's moment. The limit stayed under 14 syncs. | The three earlier stories are back, and pass with lags of 9, 10 and 13. The limit has no margin: 12 workers with the present moment, which no version had, reach 14. |
+| `test_deadlines`, knocks during a cut | Another story replaced that of a new voter, and allows one undialable member where that allowed none. | The first story is back beside it, and passes. |
+| `known/test_fresh_seeds` | It went with its fixes, and staged tests took its place. | Its six seeds pass, and are now in `test_past_seeds`. That says little, since every seed's story has changed with the simulator's pulls. |
+| `test_streaming_rule`, at 2 bits | A row that holds a zero, or padding, may err by half of its largest value, for a third. | It stays weaker, since that is the price of a level for zero. The old bounds fail: 0.5205 against 0.52 for 6,463 values, and 68 of 500 rows with the heaviest tail. Other rows keep them. The last block's bound also drew on a value of the block before, and no longer does. |
+| `faults/turnover`, the state | It counted bytes and failed, and then counted each number as one character. | The reason holds, but that would have hidden a number that grows without end, such as a mask. Every 32 digits now count. The new rule has run only with 2,000 instances. |
+| `test_outer`, masked weights | Its new cases at 2 bits take 32 steps, for 8, before nine in ten of the other weights must have moved. | It holds. More steps make the check of the masked weights stricter, and 4 bits keep their 8. |
+| `test_carried_runs`, fresh instances | It no longer requires a failed pull's reason in the log. | It holds, as above. |
+
+These are as strict, or stricter.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `streamed/run.py` | The fillers that warm links are scaled like the other sizes. | It holds, and hides nothing: with the old fillers, `test_deadlines`, the simulator's `test_deposits` and `test_fault_table` all pass too. |
+| `test_one_word`, the last copy | It flips two bits, for one. | It holds. The story with one bit stays as another test, which requires the right state and no gradient from the flipped one. |
+| `Truth.seem_dead` | A walled member with no rank is among those that it gives. | It excuses the same steps, and requires more rescue files. |
+| The simulated operator | It restarts no waiting joiner, waits for every owed copy, and heeds a suspect's mark in only half of the seeds. | It is stricter. |
+| The simulator's pulls | Random stories take only the turns that real pulls do. Staged ones keep the timer. | It is stricter for the first. No pinned seed can be taken to play the story that it was pinned for. |
+| `known/test_sums`, a black hole | It plays more moments, since the first one passes now. | It holds, as the bug is still there. A moment that was listed twice is listed once. |
+| Two cuts, the thin leader, a flipped frozen weight, a mask at 2 bits | Their expected failures became passing tests. | The limits are the same. The old tests of the cuts, the leader and the mask pass unchanged, and the other only moved. |
+| `test_failed_routes`, `test_holdouts`, `test_deadlines`, under two cuts | Every region must count, where one was muted. | They are stricter. The old story of the names stays, with relays off. |
+| `test_swarm`, `test_holder`, `test_shipments`, `test_slow_links`, `test_failed_routes`, `test_striped_sums`, `test_credentials`, `test_pools`, `test_deadlines`, `test_books`, `test_carried_runs` | They were made strict again, as above. | Each is. They gained cases or checks, or lost a patch, and no limit rose. |
+| `test_alone` | It became six files. | All 129 of its definitions have the same syntax trees there. |
+| `test_early_pull` | The test of a head start came and went with that feature. | It holds. |
+| `test_exchange`, `test_flipped_sums`, both `test_deposits`, `faults/mixture` and the rest | They follow moved or renamed code, or gained cases. | No limit, seed or workload changed. The mixture's judge now also compares the weights. |
+
+## Expected failures that pass
+
+A whole run had seven. Its log does not name them, but exactly these seven passed when they were run again. None is shown to be fixed for good, so all keep their marks. The counts are with delays, on a very busy machine.
+
+| test | passed | verdict |
+| --- | --- | --- |
+| `known/test_views`, a checkpoint under a small budget | 0 of 10, and once without delays | [It is not fixed](bugs/checkpoint-waits-under-a-budget.md). |
+| `known/test_views`, a crowd | 4 of 10 | [It is not fixed](bugs/crowd-stalls-training.md). |
+| `test_flaws`, the founder's flip at once | 2 of 3 | [The limit](bugs/only-jurors-flip-wins.md) still shows. |
+| `test_flaws`, the founder's flip from step 2 | 13 of 13 | It depends on the same race with the founder's seal. |
+| `test_networks`, in stripes | 3 of 3 | The simulator's strict test of [the same bug](bugs/joins-behind-nat-are-slow.md) still fails. |
+| `known/test_peer_joiners` | 10 of 10 | It has not failed since an earlier fix, but [its entry](bugs/slow-peer-is-not-measured-again.md) has no fix of its own. |
+| `known/test_states`, a joiner and later ones | Its one seed | That seed's story has changed, so the test no longer shows [the bug](bugs/joiner-waits-for-later-joiners.md). It needs a staged story. |

@@ -97,6 +97,15 @@ def test_so_it_is_in_other_groups_and_at_other_moments(story):
     stops_and_goes(*story)
 
 
+def test_a_voter_that_is_seated_during_a_cut_does_not_take_a_region_for_undialable():
+    with run("abc" * 5, overlap=33) as world:
+        world.cut(*(regions := fault_table.far_regions(world)))
+        world.timeline.run(3)
+        world.kill(next(name for name in view(world).voters if name in regions[0]))
+        world.timeline.run(12)
+        assert not view(world).undialable
+
+
 def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():
     def story():
         with run("abcd" * 4, overlap=33) as world:
