@@ -12,5 +12,10 @@ Now [an uplink that overflows is paced](../full-links.md), and one plan leaves o
 **What remains.** With [steady deals](../steady-deals.md), 40 machines trained 86.5% in the minute in which eight links fell to 1.4 times the needed rate and a worker died. Six of the eight lost their stripes in one plan, and the other two up to 40 s later.
 Each such change, and each return of a rested member, cost a step of 3.3 s for 2 s of training. An earlier state had trained 55% among 160, with a pause of 15 s at first.
 
+**Among 160 machines,** at 07114ca5, 30 such links held training at 42.5%. They had lost their stripes after 4 s, in two plans. But single steps then took up to fourteen plans, each of which sent the totals again and filled those links further.
+Some plans left out a slow member that had fallen silent, probably because its heartbeats were lost on its full link, and the next took it back. Many had the same roles as the last. The log does not give their reason, but lost streams would explain them. The lead also changed three times, probably for the same silences.
+
+So under streaming a silent member is no longer taken back within a step, and lost streams call for a plan only every 20 s. **Neither has been timed on machines, and only the second has a test.** Each new silence still voids the sum, although the member's deposits have arrived. Keeping room for heartbeats on a full link would mend that.
+
 **Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py` and `tests/lab/simulator/test_slow_links.py`. None uses a real dropping queue.
 `tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows one long sum from the same trigger, and not the minute.

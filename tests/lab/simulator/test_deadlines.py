@@ -145,6 +145,19 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
     assert_needs_its_rule(story, remedies, "_SLOW_SHARE", 0)
 
 
+def test_a_member_whose_streams_always_seem_lost_does_not_void_every_sum():
+    def story():
+        with run(sync_bytes=36_000_000, overlap=33) as world:
+            node = world.workers["w7"].node
+            advanced, syncs = node.advanced, len(world.ledger.contributors)
+            node.advanced = lambda of, said: advanced(of, said._replace(has_lost_streams=True))
+            fault_table.loss(world)
+            world.timeline.run(8)
+            assert len(world.ledger.contributors) - syncs >= 12
+
+    assert_needs_its_rule(story, remedies, "_RENEWAL_S", 0)
+
+
 def test_members_that_trail_say_what_they_lack():
     def story():
         with run(sync_bytes=300_000, overlap=8) as world:
