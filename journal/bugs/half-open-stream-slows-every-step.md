@@ -2,7 +2,7 @@
 
 Subject: Group. Rank 3. Fixed.
 
-**Found by** an independent check of the sums, by a model, which reset one worker's connections for under a second.
+**Found by** [an independent check of the sums](../the-series-under-faults.md), by a model, which reset one worker's connections for under a second.
 
 **How it showed.** That worker then waited 1.5 s for its stripes at step after step, and took a copy of each total instead. While it contributed, every step of the group took over 2 s, which was just too short for any remedy.
 Otherwise it rested for 10 to 45 s, and once it stood aside as if its link of 1 Gbit/s could not carry 4 Mbit/s.
