@@ -89,7 +89,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
-| 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Open |
+| 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Fixed |
 | 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
 | 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
@@ -559,6 +559,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A recovery whose origin had died held up the next one](reservation-outlives-its-origin.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
 | 3 | [A rescue file was given up when the first disk refused it](rescue-gives-up-after-the-first-disk.md) | Fixed |
+| 3 | [A run that holders carry waits for a founder behind NAT](carried-run-waits-for-a-hidden-founder.md) | Open |
 | 3 | [A sidecar outlived a trainer that died during a shortage](sidecar-outlives-its-trainer.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
 | 3 | [A standby could use a live worker's certificate](standby-shares-a-certificate.md) | Fixed |
