@@ -8,10 +8,13 @@ import time
 import pytest
 import safetensors.torch
 import torch
+import torch.distributed as dist
 from torch import nn
+from torch.distributed.fsdp import fully_shard
 
 from swarmfill import ConfigError, NotReproducible, SwarmfillError, checkpoint
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch.state.sharding import local
 from tests.torch.nodes import Job, whole
 from tests.torch.schemes.streaming import wait_for
 from tests.torch.support import bits, in_background, together
@@ -321,3 +324,43 @@ def evaluating(config, scheme, kind):
 @pytest.mark.parametrize(("scheme", "kind"), [("replica", "ddp"), ("streaming", "fsdp")])
 def test_each_rank_gets_its_rows_back(lab, scheme, kind):
     lab.run(2, evaluating, lab.config("a"), scheme, kind)
+
+
+def entering_late(config):
+    """Rank 1's rows lie in the state's own memory, which rank 0's sync thread may hash any time."""
+    model = nn.Sequential(nn.Linear(1024, 1024).requires_grad_(False), nn.Linear(1024, 2))
+    fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
+    replica = StreamingDiLoCo(model, torch.optim.SGD(model[1].parameters(), 0.1), inner_steps=4)
+    with replica.found(config) as worker:
+        if not dist.get_rank():
+            time.sleep(0.3)
+            replica.state.seals.verify()
+        with worker.editing(undo=True), torch.no_grad():
+            local(model[0].weight).add_(1)
+            model(torch.ones(1024))
+        model(torch.ones(1024)).sum().backward()
+        worker.commit()
+        return worker.statistics().reloads
+
+
+def test_no_rank_edits_before_rank_0_has_entered_the_block(lab):
+    assert lab.run(2, entering_late, lab.config("a")) == [0, 0]
+
+
+def outlasting_a_sync(config, edits):
+    job = Job("diloco", "fsdp" if edits else "plain")
+    worker = job.replica.join(config) if edits else job.replica.found(config, size=2)
+    with worker:
+        while worker.step < 24:
+            if edits and worker.step in (8, 12):
+                with worker.editing(undo=True), torch.no_grad():
+                    local(job.bare.frozen.weight).add_(1)
+                    time.sleep(0.5)
+            job.step(worker)
+        return worker.statistics().reloads
+
+
+def test_plain_diloco_hashes_no_ranks_rows_inside_the_block(lab):
+    sound = lab.start(1, outlasting_a_sync, lab.config("a"), False)
+    editing = lab.start(2, outlasting_a_sync, lab.config("b", "a"), True)
+    assert (lab.results(editing), lab.results(sound)) == ([0, 0], [0])

@@ -155,13 +155,16 @@ class RankWorker(Worker):
                 "With several ranks, only editing(undo=True) is possible. Nothing was changed. "
                 "Make a lasting change in Replica's after_step, or before `found`."
             )
-        team = self._team
-        team.reshard()
-        with self._real.editing(True) if team.node.leads else values_kept(team.weights.source):
-            try:
-                yield
-            finally:
-                team.reshard()
+        # The ranks' rows may be the state's own memory, so rank 0's block encloses all the others.
+        team, call = self._team, self._life.call
+        with contextlib.ExitStack() as block:
+            call("editing", lambda _: block.enter_context(self._real.editing(True)))
+            with contextlib.nullcontext() if team.node.leads else values_kept(team.weights.source):
+                try:
+                    yield
+                finally:
+                    team.reshard()
+            call("the end of editing", lambda _: block.close())
 
     def ready(self) -> None:
         self._call("ready", lambda _: self._real.ready(), None)

@@ -278,7 +278,8 @@ class LocalTraining(Scheme, Generic[S]):
             self._require_only_trainer()
         if seals and not undo:
             self._require_sealed(core)
-        reachable = {*map(id, model.parameters()), *map(id, model.buffers())}
+        seen = self.team.wholes.model if self.team else model  # Its rows may be the ranks' own.
+        reachable = {*map(id, seen.parameters()), *map(id, seen.buffers())}
         # Seals keep other values from being served. Any other state is hashed whole in each step.
         is_hashed = not seals and not reachable.isdisjoint(map(id, self.state.tensors.values()))
         with contextlib.ExitStack() as stack:
