@@ -104,6 +104,27 @@ The step is near its limit too. In the second after the last join, the 40 member
 That is no regression, since 87b1b0e9 took [2.5 to 2.9 times](crowd-costs.md#an-idle-peer) on 32 cores. A figure of 1.48 was once quoted for it, whose method is not recorded.
 With clocks slowed to a third on eleven busy cores it takes 1.6 to 1.7 times. There the uplink is full from 0.9 s until 2.9, and the last parts then take 0.5 s to spread.
 
+## At the end
+
+These ran at 890c95a0 on the 32 cores. The lone joins and the start alternated with the same commit, but with the old dialling and priority.
+
+| | before | 890c95a0 |
+| --- | --- | --- |
+| a lone join on `far`, ms: the median of three, in three runs | 959, 795, 812 | 811, 775, 802 |
+| 500 light workers are members, s: half; 90%; last | 10.4; 16.1; 20.0 | 10.5; 16.9; 20.4 |
+
+Two runs of the 500 earlier that day had nine in ten in after 20.3 s, and the last after 23.8 s or more. The cores are 96% busy until then, and the founder's sidecar has 6 of their 500 core-seconds, so fewer handshakes at the leader would gain 1% here.
+
+| one run each | p95, s | longest step, s | core-seconds for a join |
+| --- | --- | --- | --- |
+| `pile-up` | 5.5 | 0.82 | 5.3 |
+| ... with the streaming job, which does not hash its whole state in each step | 3.7 | 0.67 | 3.1 |
+| ... with a donor that dies silently after 1.4 s | 7.3 | 1.7 | 6.8 |
+| `lost-region`, twice | 5.1, 5.0 | 0.89, 0.94 | 4.0, 4.2 |
+
+All joined, and no promise was broken. `lost-region` was a tenth slower than in the tables above, and its imports and waste together rose from about 1.7 states to 2.0 and 2.6.
+It had no control in this benchmark, so it is not known whether the host or a change since then did that. `staggered` has no figure, since `crowds.py` fails on a scenario in which no joins begin together.
+
 ## On separate machines
 
 The question was whether the pile-up is slow anywhere but on shared cores. `benchmarks.crowd.pile_up` ran at a4f35e63, before the changes above, on 31 machines of 4 cores in one site.
