@@ -53,7 +53,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 
 ### Where the time goes
 
-- [Where the main job's time goes](where-the-time-goes.md). On 160 uneven machines the pull was at its limit and the sums were far from theirs. New sums took training from 9 to 86% of the time.
+- [Where the main job's time goes](where-the-time-goes.md). On 160 uneven machines the pull was at its limit and the sums were far from theirs. New sums took training from 9 to 96.7% of the time, but many slow links still halve it.
+- [A single join against each of its targets](join-targets.md). Most targets are missed, and it says what stands in the way of each.
 - [Measuring what a join costs the group](lost-time.md). The cost is measured as the steps' time beyond the usual, shared among the joins under way.
 - [Why some joins were slow](slow-joins.md). Traces showed ten separate causes, most of them in the rate meter, the donors' limits and TCP.
 - [A join of 300 MB against its roofline](join-roofline.md). The links and their ramp allow a p95 of about 360 ms, and tuned hosts reached 500 to 540.
@@ -239,6 +240,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The production pull in the simulator](simulated-pulls.md). The real pull replaced the simulator's copies of it, and showed eleven bugs, none of which left a wrong state.
 - [The simulator's layers](simulator-layers.md). The checker reads the world through two narrow interfaces, and an import rule keeps out cycles.
 - [What 88,000 fresh seeds found](fresh-seeds.md). About one seed in 3,500 found an old fault, and the aim of 50,000 that pass on one commit was missed.
+- [The simulator's pulls take their turns on events](simulated-turns.md). The new timing found four faults, and staged stories that rest on luck.
 
 ### The lab
 
@@ -251,6 +253,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 ### Checks under faults
 
 - [A check written from the documents alone](independent-check.md). A judge that uses only the public API found, among other faults, a flipped bit that overwrote nine right copies.
+- [The sums that run ahead, under faults](the-series-under-faults.md). 38 runs with 1,511 faults lost no sample, and found a crash and three stalls, which were fixed.
 - [The main job under faults](the-main-job-under-faults.md). In 42 streaming jobs with about 1,800 faults, no sample was lost or counted twice.
 - [Workers on separate machines](separate-machines.md). 160 machines trained for 97% of the time on equal links, and for 56 to 88% in the 80 s after 30 links slowed.
 - [Whether memory stays flat](flat-memory.md). Memory did not grow over 36,601 steps and 479 starts of a joiner, with a small state.

@@ -106,15 +106,15 @@ It is of 13832e6a, on 160 other machines of the same kind. Plain TCP brought the
 
 The two runs had different hosts, and many changes lie between them, so the table does not say what each gained. The calm minute came just after the joins, and probably still held their backlog.
 
-## What stands in the way
+## What stood in the way then
 
 **Joins are within twice their limit, and a typical step is at twice its own. That is not enough, because it leaves no slack.** The median step carried the most that a step may, five syncs or 2 s of training, and took 1.9 s.
 So a backlog is repaid at a twentieth of real time, and the overlap stays spent. Each slow step then goes straight into training, though links carry only 0.55 of 1.45 Gbit/s.
 
-- **Steps do not overlap enough to keep the links busy.** Offers go ahead, but a total still climbs and descends the tree within its step, and only one step is open. This is the case for [several open steps](deadlines.md), which has not been built.
+- **Steps do not overlap enough to keep the links busy.** Offers go ahead, but a total still climbs and descends the tree within its step, and only one step is open. This was the case for [sums that run ahead](sums-ahead-of-the-log.md).
 - **A new deal is expensive.** The first step after 30 links had slowed took 15 s, and the longest after the cut 10. A new plan still resends all totals, over cold edges.
 - **Admitting a crowd changes the deal again and again,** and the steps of those minutes took 2.7 to 3.3 s.
-- **A pull wastes 0.6 to 1.1 GB of 7.7,** where it wasted 0.2 to 0.7 beside a group that hardly stepped. This has not been traced.
+- **A pull wastes 0.6 to 1.1 GB of 7.7,** where it wasted 0.2 to 0.7 beside a group that hardly stepped. [Syncs overwrote parts that slow peers were still sending](join-targets.md).
 
 ## The next questions
 
@@ -122,3 +122,50 @@ They were written before the machines were borrowed.
 
 - Is a pile-up slow because its joiners share 32 cores, or also when each has a machine? That takes 31 machines.
 - Do sums that run ahead of the log, and steadier deals, give a group slack where rates wander? The simulator and one machine have both missed that before. It takes 40 machines for each draft, and 160 for the last.
+- Do syncs of the real size, 36 MB, run between separate machines? Only a small group has the links for that, so it takes 16.
+
+## Three more runs on 40 machines
+
+[The pile-up](granted-streams.md) was near plain TCP on separate machines. The sums' drafts ran as before, with 39 joining the founder at once.
+
+| draft | calm | eight links at 0.4 Gbit/s, and a death | what it showed |
+| --- | ---: | ---: | --- |
+| a578847c: [sums run ahead](sums-ahead-of-the-log.md) | 96.1% | | Steps carried two syncs and took 0.78 s, so there was slack. Eleven joiners were refused just as the founder came up. A profiler that pauses its target spoiled the part with a backlog. |
+| 4daaefd5: [steady deals](steady-deals.md) | | 39% | Slow owners in every region were taken for broken routes, and two regions were muted. A cut left 92%. |
+| 00b6e593: firmer evidence against a route | 95.1% | 86.5% | One step stood still for 12 s, since a late owner had missed a plan that was replaced. |
+
+All three faults were fixed before the next run.
+
+## The third table
+
+It is of 07114ca5, on 160 other machines. **They were faster than the last ones:** plain TCP brought them 0.51 to 3.52 Gbit/s, with a median of 2.41 against 1.45. So the limits are lower, and not all of the gain is the code's.
+The runs on 40 machines had medians of 1.1 to 1.3, and show the same slack. Of the 119 workers that were left, 117 had hashed their states in time, and all were equal.
+
+| phase | limit | half | 90% | last | sending; computing; waiting, up to the 90% | why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- |
+| **25 join 135:** imports end | 0 | 8.7 | 10.7 | 15.0 | 84; 15; 0% | The pull takes cores. |
+| ... members | 25 | 27.2 | 38.1 | 43.5 | In the pull 98; 2; 0% | Slow imports, and up to 0.7 GB wasted. The mean waste was 0.22. |
+| ... work counts | 26 | 32.4 | 45.4 | 49.0 | 14; 60; 25% | A newcomer's offer counts later while the group is behind. |
+| **134 join the founder:** they have donors | 0 | **36.9** | 38.4 | 39.4 | 0; 19; **81%**, for a place | The founder serves 64 at a time, and there was no other member. |
+| ... members | 27 | 62.2 | 73.8 | 90.1 | In the pull 92; 8; 0% | The same, and a link of 0.76 Gbit/s |
+| ... work counts | 28 | 64.8 | 80.5 | 96.8 | 51; 32; 17% | The same |
+| **A step among 160,** of 2 syncs: typical | 0.35 | 0.82 | 0.84 | 0.99 | 15; 65; 20% | It waits for the next offers, which are 0.8 s apart. |
+| **A step of 5 syncs,** while 134 come in: typical | 0.63 | 1.37 | 1.41 | 1.60 | 42; 42; 15% | |
+| **A step beside 30 links of 0.4 Gbit/s:** typical | 1.4 | **5.2** | 5.4 | 25.5 | 19; 38; **42%** | The slow links |
+| ... the slowest | | **12.1** | 12.3 | 35.7 | | |
+
+| trainers' time | in steps | in the second table | computing in `commit` | waiting | own work counts |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| while the last hundred of 134 come in | 94.8% | 57.8% | 2.5% | 2.7% | 98.5% |
+| while 25 join | 96.2% | 52.3% | 2.4% | 1.4% | 99.6% |
+| 160, with no fault | 96.7% | 85.6% | 2.1% | 1.1% | 100% |
+| 30 slow links, and a death | **42.5%** | 54.7% | 0.9% | 56.6% | 98.5% |
+| a cut between two regions | 92.8% | 66.3% | 2.2% | 4.9% | 99.2% |
+| a region is lost | 96.8% | 90.6% | 2.2% | 0.9% | 100% |
+
+## What stands in the way now
+
+- **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known.
+- **The first step after a cut takes 10 s,** which is most of the overlap.
+- **`commit` takes about 3% in a calm group.** It makes two passes over a part of a model that lies in host memory, which a GPU would do on the device. That alone misses the aim of 97%.
+- **A crowd of over 64 on a lone founder comes in two waves.** The second waits for 30 s with idle links, though the first holds parts that it could pass on.
