@@ -253,6 +253,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 ### Checks under faults
 
 - [A check written from the documents alone](independent-check.md). A judge that uses only the public API found, among other faults, a flipped bit that overwrote nine right copies.
+- [A test of the reserves, the frozen weights and the crowds](reserves-and-crowds-under-faults.md). Nothing was lost, and two stops of a sound worker in `editing` with several ranks were fixed.
 - [The sums that run ahead, under faults](the-series-under-faults.md). 38 runs with 1,511 faults lost no sample, and found a crash and three stalls, which were fixed.
 - [The main job under faults](the-main-job-under-faults.md). In 42 streaming jobs with about 1,800 faults, no sample was lost or counted twice.
 - [Workers on separate machines](separate-machines.md). 160 machines trained for 97% of the time on equal links, and for 56 to 88% in the 80 s after 30 links slowed.

@@ -136,7 +136,7 @@ The four programs that first reported these faults pass. They ran at once on thr
 Those two led to the last changes: a full link is timed by its mean over half a second, half of a region keeps equal shares, and failed heartbeats start a detour at once. On one machine the fallen links then lost their stripes after 1.6 s.
 
 **On 160 such machines,** at 13832e6a, calm training rose from 9 to 86%. It was 55% with 30 links at 0.4 Gbit/s and a death, 66% through a cut, and 91% through a lost region. **The aim of 97% is not met.**
-Every step carried the most syncs that it may, and took 1.8 s of its 2, so nothing was spare for a fault. See [where the time goes](where-the-time-goes.md).
+Every step carried the most syncs that it may, and took 1.8 s of its 2, so nothing was spare for a fault. [Sums that run ahead](sums-ahead-of-the-log.md) mended that. See [where the time goes](where-the-time-goes.md).
 
 Of 2,700 fresh seeds with stripes, four failed. One was a founder behind NAT that was made to rest, which is mended. Two passed on later code, and were not traced. In 41007339 a joiner is stopped where it could have been repaired, long after its last sum.
 

@@ -123,6 +123,7 @@ They were written before the machines were borrowed.
 - Is a pile-up slow because its joiners share 32 cores, or also when each has a machine? That takes 31 machines.
 - Do sums that run ahead of the log, and steadier deals, give a group slack where rates wander? The simulator and one machine have both missed that before. It takes 40 machines for each draft, and 160 for the last.
 - Do syncs of the real size, 36 MB, run between separate machines? Only a small group has the links for that, so it takes 16.
+- Do fewer new plans mend the 30 slow links? Eight among 40 did not show that fault, so it takes 160 again.
 
 ## Three more runs on 40 machines
 
@@ -162,6 +163,12 @@ The runs on 40 machines had medians of 1.1 to 1.3, and show the same slack. Of t
 | 30 slow links, and a death | **42.5%** | 54.7% | 0.9% | 56.6% | 98.5% |
 | a cut between two regions | 92.8% | 66.3% | 2.2% | 4.9% | 99.2% |
 | a region is lost | 96.8% | 90.6% | 2.2% | 0.9% | 100% |
+
+## Syncs of the real size
+
+The same model with 40 parts has syncs of 35.7 MB, which need 1.43 Gbit/s on average. At c44a6852, fifteen joined a founder on machines with 0.9 to 3.0 Gbit/s, and a median of 2.0. The run was ended too soon to say much, and its final states were not compared.
+Thirteen were in after 111 to 127 s, against about 50 for the packed state beside the updates, and one more after 155 s. Nothing explains that yet, though here the whole state changes every 16 s.
+The fourteen trained for 66% of the ten seconds in which the last came, and for 93% of the next twenty, with 4.5% computing in `commit`.
 
 ## What stands in the way now
 

@@ -140,12 +140,14 @@ def main() -> None:
         print(timeline([each for each in run.histories if each.host in crowd], size_bytes))
     if not joins:
         return
-    times_s, bounds = sorted(each.join_ms / 1000 for each in joins), report.crowds[0]
+    times_s = sorted(each.join_ms / 1000 for each in joins)
     print(
         f"median {statistics.median(times_s):.2f} s, "
-        f"p95 {times_s[math.ceil(0.95 * len(times_s)) - 1]:.2f}, last {times_s[-1]:.2f}; bounds "
-        f"{bounds.donors_bound_ms / 1000:.2f} (donors), {bounds.swarm_bound_ms / 1000:.2f} (swarm)"
+        f"p95 {times_s[math.ceil(0.95 * len(times_s)) - 1]:.2f}, last {times_s[-1]:.2f}"
     )
+    for bounds in report.crowds:  # Joiners that come one after another have none.
+        donors_s, swarm_s = bounds.donors_bound_ms / 1000, bounds.swarm_bound_ms / 1000
+        print(f"bounds {donors_s:.2f} (donors), {swarm_s:.2f} (swarm)")
     last = [p for h in run.histories if h.host in crowd for p in [*h.all(Progressed)][-1:]]
     taken = sum(n for p in last for by, n in p.bytes_by_source.items() if by not in crowd)
     line = f"imports {(taken + sum(each.wasted_bytes for each in last)) / size_bytes:.2f}"
