@@ -93,6 +93,7 @@ class Group:
                 "credentials": str(credentials[host]),
                 "listen": site.address(host),
                 "neighbors": list(map(site.address, hosts[: index if joins else min(index, 1)])),
+                "region": site.region(host),
                 "discovery": False,
                 "reuse_state": not joins,
             }

@@ -26,6 +26,9 @@ class Loopback:
     def address(self, host: str) -> str:
         return self._addresses[host]
 
+    def region(self, host: str) -> str:
+        return "here"
+
     def start(self, host: str, argv: Sequence[str]) -> subprocess.Popen:
         process = self._stack.enter_context(subprocess.Popen(argv, **_PIPES))
         self._stack.callback(process.kill)
@@ -46,6 +49,9 @@ class Shaped:
 
     def address(self, host: str) -> str:
         return self._network.address(host)
+
+    def region(self, host: str) -> str:
+        return next(each.region for each in self._scenario.hosts if each.name == host)
 
     def start(self, host: str, argv: Sequence[str]) -> subprocess.Popen:
         return self._network.popen(host, argv, **_PIPES)
