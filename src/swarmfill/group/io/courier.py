@@ -62,6 +62,8 @@ class Courier:
             return 0
         if not (dispatch and before and (dispatch.run, dispatch.me) == (before.run, before.me)):
             self._routes.clear()
+            if dispatch and not dispatch.deposits:
+                self._warm(dispatch)
         return self._send()
 
     def renew(self, names: Collection[str]) -> int:
@@ -102,6 +104,18 @@ class Courier:
     def close(self) -> None:
         self._dispatch = None
         self._routes.clear()
+
+    def _warm(self, dispatch: Dispatch) -> None:
+        """Opens a newcomer's far routes during its first step, or its first offer would be late."""
+        routes = dispatch.routes
+        for to, stripes in routes.owners.items():
+            if to.region != dispatch.me.region:
+                outbound = Outbound(to.address, accepts=False)
+                self._routes[to] = route = _Route(outbound, Consignment(outbound.key))
+                self._announce(to, route)
+                outbound.begin(1)
+                outbound.pad()
+                outbound.warm(min(len(stripes) * routes.stripe_bytes, 1 << 20))
 
     def _send(self) -> int:
         if not (dispatch := self._dispatch):

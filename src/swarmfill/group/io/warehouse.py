@@ -45,6 +45,7 @@ class Warehouse:
             self._drop(sender)
             stock = self.stocks[sender] = Stock(run, manifest.key)
             self._docks[sender] = _Dock(address, manifest.key)
+            self._docks[sender].inbound.listen()
         opened, closed = stock.relist(manifest)
         dock = self._docks[sender]
         dock.close(closed)
