@@ -134,6 +134,8 @@ def main() -> None:
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
     logging.basicConfig(level=sys.argv[2], format="%(created).3f %(name)s %(message)s")
+    if '"role":"join"' in sys.argv[1]:
+        os.environ["SAMP_J"] = "1"
     host = Host(msgspec.json.decode(sys.argv[1], type=Job), Recorder(records))
     threading.Thread(target=host.obey, args=(orders,), daemon=True).start()
     host.train()

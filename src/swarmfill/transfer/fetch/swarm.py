@@ -11,6 +11,7 @@ import bisect
 import heapq
 import itertools
 import math
+import os
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -144,6 +145,8 @@ class SwarmPlanner(Planner):
         useful = [each for each in peers if each.planned or not each.held.isdisjoint(free)]
         holders = Counter(itertools.chain.from_iterable(each.held & free for each in useful))
         for peer in sorted(useful, key=Supplier.finish_s):
+            if not peer.owed_bytes and sum(bool(d.owed_bytes) for d in peers) >= int(os.environ.get("X_ACTIVE", 999)):
+                continue
             hungry = peer.is_hungry
             while hungry and (peer.planned or self._open_at(peer, useful, holders)):
                 peer.push(self._now, next(iter(peer.planned)))

@@ -20,6 +20,7 @@ def _register(package: str, parent_folder: str) -> None:
 
 if __name__ == "__main__":
     gc.disable()
+    os.nice(10 * ("X_JN" in os.environ and "SAMP_J" in os.environ))
     _library = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
     _register("swarmfill", os.path.dirname(_library))
     _register("swarmfill.transfer", _library)

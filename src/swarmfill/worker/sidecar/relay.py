@@ -45,7 +45,7 @@ def _go_first() -> None:
         with contextlib.suppress(OSError):
             if thread.native_id:  # On Linux each thread has its own priority.
                 niceness = os.getpriority(os.PRIO_PROCESS, thread.native_id)
-                os.setpriority(os.PRIO_PROCESS, thread.native_id, niceness + _NICENESS)
+                os.setpriority(os.PRIO_PROCESS, thread.native_id, _NICENESS)
 
 
 class Relay:
