@@ -30,7 +30,6 @@ from swarmfill.net.loop import Loop
 from swarmfill.worker.sidecar import lifeline, loading, pipe
 
 _MAX_UNREAD_LOG_BYTES = 1 << 20
-_NICENESS = -10
 _FIRST: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.Prepare | pipe.Start)
 
 
@@ -92,9 +91,6 @@ async def _serve(
     from swarmfill.worker.sidecar.relay import Relay
 
     patience.install(start.patience_s, trainer_pid)
-    # Steps go first on a busy machine, where allowed. Any sooner, loading would starve the pull.
-    with contextlib.suppress(OSError):
-        os.nice(_NICENESS)
     await Relay(trainer, start, credentials, dials, *sockets).run(
         trainer_pid, commands.makefile("rb")
     )
