@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import math
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, cast
 
@@ -37,6 +36,13 @@ class Listener(Protocol):
     donor: Server
 
 
+class Owner(Protocol):
+    """The puller at the near end."""
+
+    def on_news(self, is_routine: bool = False) -> None: ...
+    def on_shipment(self) -> None: ...
+
+
 @dataclass(eq=False)
 class _Shipment:
     serial: int
@@ -60,9 +66,9 @@ class Line:
     heard_bytes = 0
 
     def __init__(
-        self, world: Environment, joiner: str, lane: Lane, address: str, on_news: Callable[[], None]
+        self, world: Environment, joiner: str, lane: Lane, address: str, owner: Owner
     ) -> None:
-        self._world, self.joiner, self._lane, self._on_news = world, joiner, lane, on_news
+        self._world, self.joiner, self._lane, self._owner = world, joiner, lane, owner
         self.address, self.name, self.rtt_s = address, "", math.inf
         self.error: Exception | None = None
         self.counters = Counters()
@@ -73,7 +79,8 @@ class Line:
         self._sink: tuple[Sink, int] | None = None
         self.shipments: deque[_Shipment] = deque()
         self._shipped: list[int] = []
-        self._window_bytes = 0
+        self._window_bytes = self._mark = 0
+        self._last: dict[type, wire.Answer] = {}
         self._donor_silent_s = self._joiner_silent_s = 0.0
         self._hung_up = False
         """By the donor."""
@@ -104,7 +111,8 @@ class Line:
         self._sink = sink, source
 
     def ring_at(self, whole_bytes: int) -> None:
-        """Its bytes move only at its puller's turns, so there is nobody to wake."""
+        self._mark = whole_bytes
+        self._ring_if_due()
 
     def close(self) -> None:
         self.error = self.error or ConnectionAbortedError("the link was closed")
@@ -117,7 +125,9 @@ class Line:
         if isinstance(answer, wire.Roots):
             self._world.checker.truth.pedigrees.vouched(self.address, self.joiner)
         self._answers.append((self._world.timeline.now + self._delay_s, answer, payload))
-        self._lane.later(self._delay_s, self._on_news)
+        is_routine = wire.is_routine(answer, self._last.get(type(answer)))
+        self._last[type(answer)] = answer
+        self._lane.later(self._delay_s, self._owner.on_news, is_routine)
 
     def ship(
         self,
@@ -131,6 +141,7 @@ class Line:
         self.shipments.append(_Shipment(serial, label, data, hashes, hashes == theirs, due_at))
         if self._sink:
             self._sink[0].notice(label)
+        self._owner.on_shipment()
 
     def steer(self, window_bytes: int, width: int, rate: float) -> None:
         self._window_bytes = window_bytes
@@ -186,12 +197,19 @@ class Line:
         weather = self._world.network.weather
         if weather and self._world.chance.random() < 5 * weather.reset:
             self._count(breaks=1)
+            self._owner.on_news()
         elif number != sink.number or not sink.store(
             shard, version, step, None if shipment.same else shipment.bits, source
         ):
             self._count(wasted_bytes=size)
         else:
             self._count(**{"kept_bytes" if shipment.same else "stored_bytes": size})
+        self._ring_if_due()
+
+    def _ring_if_due(self) -> None:
+        if 0 < self._mark <= self.counters.whole_bytes:
+            self._mark = 0
+            self._owner.on_news()
 
     def _count(self, **more: int) -> None:
         counters = self.counters
@@ -221,7 +239,7 @@ class Line:
             self._lane.later(1.0, self._connect, give_up_at, True)
         else:
             self.error = TimeoutError("no answer")
-        self._on_news()
+        self._owner.on_news()
 
     def _deliver(self, sidecar: Listener) -> None:
         requests, now = self._requests, self._world.timeline.now
@@ -242,8 +260,9 @@ class Line:
         else:
             self._donor_silent_s += wire.PING_S * joiner_up
             self._joiner_silent_s += wire.PING_S * donor_up
-        if self._donor_silent_s >= wire.SILENCE_S:
-            self.error = self.error or TimeoutError("silent")
+        if self._donor_silent_s >= wire.SILENCE_S and not self.error:
+            self.error = TimeoutError("silent")
+            self._owner.on_news()
         if self._joiner_silent_s >= 2 * wire.SILENCE_S:
             self._hang_up(sidecar)
         if not ((self.error or self._lane.dead) and (self._hung_up or sidecar.lane.dead)):

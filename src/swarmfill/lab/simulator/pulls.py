@@ -78,6 +78,10 @@ class Pulls:
     def perform(self, effect: Effect, done: Callable[[object], None]) -> None:
         self._puller.run(self._answer(effect), done)
 
+    def wake(self) -> None:
+        """Has a rolling pull's `fetch` return, since the worker has news."""
+        self._puller.wake()
+
     def release(self) -> None:
         self._terms = self.rolling = self.target = None
         self._puller.close()
