@@ -7,6 +7,8 @@ import mmap
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, cast
 
+from msgspec.structs import replace
+
 from swarmfill.group.events import Freezing, Stepped
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.environment import Environment
@@ -107,6 +109,10 @@ class StateReader:
     def claim(self, part_groups: tuple[int, ...]) -> None:
         self._send(ipc.Claimed(part_groups))
 
+    def rewrite(self) -> None:
+        self._end_window()
+        self._send(ipc.Rewritten())
+
     def withdraw(self) -> None:
         self.verified_step = None
         self._queue.drop_all()
@@ -153,6 +159,7 @@ class StateReader:
         sidecar.lane.later(model.PIPE_S, sidecar.donor.hear_reader, message, memory)
 
     def _make_pool(self) -> None:
+        """Half of the workers that have seals and no tight budget keep their parts packed."""
         job, shape, budget = (
             self._world.job,
             self._own.shape,
@@ -163,7 +170,11 @@ class StateReader:
             sizes = sizes._replace(usual=usual, spare=sizes.spare if budget else usual)
         obstacle = "" if job.part_bytes else "the group declares no parts"
         made = ipc.PoolMade(0, self._whole.shape.layout, shape.nbytes, *sizes, obstacle)
-        self._memory = memoryview(mmap.mmap(-1, sizes.most * sizes.slot_bytes, mmap.MAP_PRIVATE))
+        if job.guarded and not budget and self._worker.sidecar.node.context.me.incarnation & 2:
+            part_shards, stocked = tuple(map(len, shape.shards)), len(shape.sizes)
+            made = replace(made, stocked=stocked, parted_layout=b"parts", part_shards=part_shards)
+        size_bytes = (sizes.most + made.stocked) * sizes.slot_bytes
+        self._memory = memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
         self._send(made, self._memory)
         self._send(ipc.Resized(0, sizes.usual))
 
