@@ -73,6 +73,8 @@ class Knocker:
             if name != context.me.name and view.members[name] not in doors:
                 crowd = self._crowd() if name in view.voters and not context.voter else 0
                 first_s = _FIRST_S * view.started + self._spread_s(crowd)
+                if name == view.proposer and context.peer(name).refused:
+                    first_s = 0.0  # It cannot be heard there, and would soon be evicted.
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, undialable, healed_at = doors, {*view.undialable}, context.peers.returned_at
         reached = (m.name for m, door in doors.items() if door.reached and m.name in undialable)
@@ -156,7 +158,8 @@ class Knocker:
         undialable = member.name in context.view.undialable
         if reached:
             door.reached = True
-            if (undialable and door.failed) or not context.view.started:
+            # One that is behind NAT itself reaches its own lab, which shows nothing.
+            if (undialable and door.failed) or not (context.view.started or context.undialable):
                 return Knocked(member, True, hops)
             if undialable or member.name in context.view.ranked or not _is_wary(context.view):
                 return None
