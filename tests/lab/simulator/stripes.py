@@ -8,8 +8,8 @@ GAP_S = 3.0
 REGIONS = "aaabbbc"
 
 
-def striped(update_bytes=100 << 20):
-    world = group(REGIONS, striped=True, update_bytes=update_bytes)
+def striped(update_bytes=100 << 20, seed=0):
+    world = group(REGIONS, seed, striped=True, update_bytes=update_bytes)
     take_steps(world, 8)
     return world
 

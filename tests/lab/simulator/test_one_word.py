@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from swarmfill.group.events import AskSecond, Reloading
+from swarmfill.group.log.records import View
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire, RequestKind
 from swarmfill.group.paxos import recovery
@@ -445,11 +446,12 @@ def test_a_donor_that_was_asked_about_its_own_parts_is_no_second_witness(place):
     assert not world.checker.truth.excuses
 
 
-def test_a_joiner_that_applies_an_update_to_reach_its_second_witness_seals_it():
+def test_a_joiner_that_applies_an_update_to_reach_its_second_witness_seals_it(monkeypatch):
     world = group([Host("w0"), Host("w1", nat="A")])
     take_steps(world, 5)
     joiner = world.join(Host("new"), ("w0",))
     tell, asked_at = joiner.tell, []
+    monkeypatch.setattr(View, "logged_root", b"")  # At an audited step, it would ask nobody.
 
     def ask_for_the_next_step(command):
         if isinstance(command, AskSecond):

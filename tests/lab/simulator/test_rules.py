@@ -376,6 +376,8 @@ def one_of_a_pair_falls_behind_the_log():
         and worker.training
         and "w1" in contributors(world, view(world).step - 1)
     )
+    views = world.checker.runs[view(world).run].views.values()
+    assert all("w1" in each.members for each in views if each.step), "it was dropped meanwhile"
 
 
 def count_the_puller(node, asker, credit=status.credit):

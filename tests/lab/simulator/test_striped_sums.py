@@ -186,9 +186,9 @@ def test_an_early_plan_saves_a_crossing(monkeypatch):
     assert briskly() > usual_s + 0.035
 
 
-def last_stripes_are_late(delay_s, dies=False, gbps=None):
+def last_stripes_are_late(delay_s, dies=False, gbps=None, seed=0):
     """The totals from w3 to w4. Returns the world, the step, and who was sent a whole update."""
-    world, copied = striped(), set()
+    world, copied = striped(seed=seed), set()
     next_step(world)
     watch(world, lambda _, to, body, size: size > 0 and isinstance(body, COPIES) and copied.add(to))
     streams, late = world.workers["w3"].sidecar.exchanger.sums, world.workers["w4"].sidecar
@@ -219,8 +219,9 @@ def last_stripes_are_late(delay_s, dies=False, gbps=None):
 
 
 def stripes_are_waited_for():
-    world, step, copied = last_stripes_are_late(0.3)
-    assert not copied and contributors(world, step + 1) == EVERYBODY
+    for seed in range(10):  # Only in some orders of the members could a copy reach w4 in time.
+        world, step, copied = last_stripes_are_late(0.3, seed=seed)
+        assert not copied and contributors(world, step + 1) == EVERYBODY
 
 
 def test_a_member_whose_last_stripes_come_after_the_decision_is_sent_no_copy():
