@@ -243,12 +243,14 @@ def test_voters_that_cannot_reach_each_other_can_be_recovered_from(monkeypatch):
 def test_an_undialable_worker_in_mid_repair_finds_the_recovered_run():
     def story():
         world = labs("aaa", log_steps=10)
-        spare = world.join(Host("spare", nat="B"), ("w1", "w2"), standby=True)  # Both will die.
+        spare = world.join(Host("spare", nat="B"), standby=True)
         run_briskly_until(world, lambda: spare.sidecar.donor.held)
         world.pause("spare", 9)
         run_briskly_until(world, lambda: not spare.sidecar.node.view)
         world.kill("w1")
         world.kill("w2")
+        world.cut(["spare"], ["w0"])  # Or the link that it had might outlast the repair.
+        world.timeline.run(8)
         spare.sidecar.node.move = lambda *_: None  # The operator's word does not reach it.
         world.settle()
         assert world.checker.recoveries == 1

@@ -8,6 +8,7 @@ from swarmfill.group.events import AskSecond, Reloading
 from swarmfill.group.log.records import View
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire, RequestKind
+from swarmfill.group.node import status
 from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator import model, story
 from swarmfill.lab.simulator.checkpoint import Checkpoint
@@ -451,7 +452,9 @@ def test_a_joiner_that_applies_an_update_to_reach_its_second_witness_seals_it(mo
     take_steps(world, 5)
     joiner = world.join(Host("new"), ("w0",))
     tell, asked_at = joiner.tell, []
-    monkeypatch.setattr(View, "logged_root", b"")  # At an audited step, it would ask nobody.
+    credit = status.credit  # At a step whose root is in the log, it would have to ask nobody.
+    monkeypatch.setattr(status, "credit", lambda *given: (*credit(*given)[:-1], None))
+    monkeypatch.setattr(View, "logged_root", b"")
 
     def ask_for_the_next_step(command):
         if isinstance(command, AskSecond):

@@ -150,20 +150,10 @@ def test_a_member_that_the_leader_has_no_link_to_comes_back_from_its_rest():
     world.settle()
 
 
-def with_a_clogged_link_that_keeps_up():
-    """It carries the update within its period. Whether it survives its slowing is a matter of the
-    members' order, so this takes the first group in which it does."""
-    job = {"striped": True, "update_bytes": 280 << 20, "step_s": 3.2, "period_s": 3.2}
-    for seed in range(30):
-        world, _, _ = slowed("w1", 1.0, seed=seed, **job)
-        take_steps(world, 12)
-        if "w1" in contributors(world, view(world).step):
-            return world
-    raise RuntimeError("the slow link is always left out")
-
-
 def an_overlapped_sum_closes_without_an_owner_that_has_slowed():
-    world = with_a_clogged_link_that_keeps_up()
+    """Another link is slow enough to be clogged too, but carries the update within its period."""
+    world, _, _ = slowed("w1", 1.0, striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
+    take_steps(world, 12)
     next_step(world)
     slow_down(world, "w3", 0.5)
     step, node = view(world).step, world.workers["w3"].sidecar.node
