@@ -35,6 +35,9 @@ class Line:
         inbox, self.inbox = self.inbox, []
         return [(answer, b"") for answer in inbox]
 
+    def close(self):
+        pass
+
 
 class Unanswered(Line):
     def __init__(self, address):
@@ -506,3 +509,15 @@ def test_a_run_that_is_named_as_the_patience_ends_gets_the_whole_of_it(founder_a
     else:
         with pytest.raises(JoinRefused, match="no member can serve"):
             go_on(named_at + PATIENCE_S + 0.01)
+
+
+def test_the_only_proven_member_is_asked_again_before_newcomers_that_cannot_vouch():
+    roster, newcomers = start(["founder"]), tuple(f"new{number}" for number in range(16))
+    say(roster, "founder", wire.Refused, "it is busy", newcomers, busy=True)
+    for now in range(4):
+        poll(roster, now)
+        for address in [at for at, m in roster.members.items() if at != "founder" and not m.opened]:
+            credit = wire.Credit(False, 1, seniors=(("founder", "founder"),))
+            say(roster, address, wire.Reached, 0, 0.0, 0.0, 1)
+            say(roster, address, wire.Opened, b"run", credit, newcomers, b"layout", 100, 1, 1)
+    assert not roster.members["founder"].failure

@@ -79,6 +79,19 @@ def test_a_join_takes_over_the_sidecar_and_the_links(config, dials, enter):
     assert not sidecar.is_running()
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
+def test_a_sidecar_goes_first_only_once_its_worker_is_a_member(config, dials):
+    (_, sidecar), seen, usual = prepared(config, dials), set(), os.nice(0)
+    trainer = Trainer(9)
+
+    def look(progress):
+        until(lambda: sidecar.num_threads() > 3)  # It has started its work.
+        seen.add(sidecar.nice())
+
+    with swarmfill.join(trainer.state, trainer.apply, config, on_progress=look):
+        assert seen == {usual} and sidecar.nice() == max(usual - 10, -20)
+
+
 def test_an_unprepared_join_dials_before_the_rest_of_its_start(config, dials, monkeypatch):
     def after_the_dial():
         until(lambda: dials)
