@@ -16,6 +16,11 @@ from swarmfill.group.allreduce.depot import Stock
 from swarmfill.group.events import MAX_DEPOSITS, Deposit
 from swarmfill.group.exchange import Dispatch, Routes
 from swarmfill.group.io import exchanger
+from swarmfill.group.io.circulation import Circulation
+from swarmfill.group.io.step_streams import Outbound
+from swarmfill.group.io.sum_job import SumJob
+from swarmfill.group.leader.lookahead import Lookahead
+from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Crate, Manifest, StripePlan
 from swarmfill.group.paxos.acceptor import LogReplica
@@ -190,4 +195,81 @@ def test_a_member_takes_its_stripes_after_their_step_was_decided(tmp_path, monke
         await group.until(lambda: copied.count(False) > 4)
 
     monkeypatch.setattr(stripes, "shares", lambda v, names, _: shares(v, {*names} - {"w5"}, {}))
+    play(tmp_path, story)
+
+
+async def await_sums_ahead(group, workers, monkeypatch):
+    """Every worker deposits a step ahead. Ends once one's next total is whole before its plan."""
+    for worker in workers:
+        deposit_ahead(worker, lambda _, number=worker.number: number, 1)
+    follow, found = Circulation.follow, []
+
+    def noted(sums, exchange, *rest):
+        job = sums.series.jobs.get(exchange.plan.first_slot)
+        found.extend([job] if job and job.circuit.complete else [])
+        return follow(sums, exchange, *rest)
+
+    def unhurried(leader, round, ballot, next_record=Leader.next_record):
+        is_early = round.attempts.plan and round.attempts.plan.ahead and round.attempts.age_s < 0.6
+        return None if is_early else next_record(leader, round, ballot)
+
+    monkeypatch.setattr(Leader, "next_record", unhurried)
+    monkeypatch.setattr(Circulation, "follow", noted)
+    await group.until(lambda: found)
+
+
+def test_a_bit_that_flips_in_a_total_that_was_made_ahead_reaches_no_state(tmp_path, monkeypatch):
+    ship, flipped = SumJob.ship, []
+
+    def shipped(job):
+        for stripe, _, _ in job.circuit._ships if job.slot not in job.exchange.plan.slots else ():
+            if not (job.exchange.duties[stripe].parent or flipped):
+                job.update[job.exchange.duties[stripe].start] ^= 1
+                flipped.append(job.slot)
+        return ship(job)
+
+    async def story(group, workers):
+        await await_sums_ahead(group, workers, monkeypatch)
+        monkeypatch.setattr(SumJob, "ship", shipped)
+        await group.until(lambda: flipped and workers[0].step > flipped[0] + 1)
+        assert workers[0].steps[flipped[0] + 1].contributors
+
+    play(tmp_path, story)
+
+
+def test_new_streams_carry_what_the_last_had_lost_of_the_sums_ahead(tmp_path, monkeypatch):
+    ship, prune, placed = Outbound.ship, exchanger.Exchanger._prune, Lookahead.placed
+    lost, series = {}, set()
+
+    async def story(group, workers):
+        own = workers[1].service._exchanger
+
+        def lose(outbound, shard, data, weight, sink=0):
+            wires = own._sums.wiring.outbound.values() if own._sums else ()
+            offset = next((offset for each, offset in wires if each is outbound), None)
+            stop = None if offset is None else offset + own._sums.series.exchange.plan.slots.stop
+            if stop is not None and sink >= stop and lost.keys() <= {outbound}:
+                lost.setdefault(outbound, sink - offset)
+            else:
+                ship(outbound, shard, data, weight, sink)
+
+        def noted(lookahead, plan):
+            series.add((plan := placed(lookahead, plan)).series)
+            return plan
+
+        def pruned(streams, exchange):
+            streams._outbound = {to: o for to, o in streams._outbound.items() if o not in lost}
+            prune(streams, exchange)
+
+        await await_sums_ahead(group, workers, monkeypatch)
+        monkeypatch.setattr(Outbound, "ship", lose)
+        monkeypatch.setattr(exchanger.Exchanger, "_prune", pruned)
+        monkeypatch.setattr(Lookahead, "placed", noted)
+        for _ in range(20):  # A busy machine may end a series for another reason.
+            lost.clear(), series.clear()
+            await group.until(lambda: lost and workers[0].step > max(lost.values()))
+            if len(series) == 1:
+                return
+        pytest.fail("the loss has ended the series each time")
+
     play(tmp_path, story)
