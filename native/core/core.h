@@ -136,6 +136,13 @@ PyObject *require_addresses(PyObject *module, PyObject *args);
 PyObject *wait_for_memory(PyObject *module, PyObject *args);
 
 bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable);
+/* Work that threads take a run at a time. The first run is shorter by `skew`. */
+typedef struct {
+    void (*each)(const void *context, size_t start, size_t stop);
+    const void *context;
+    size_t size, run_size, skew;
+} Runs;
+void share_out(Runs runs, int threads);
 void become_bulk(void);
 void threads_init(ThreadSet *threads);
 /* These two need the lock. */

@@ -5,29 +5,60 @@
 
 enum { MAX_THREADS = 64, PAGE_BYTES = 4096, RUN_BYTES = 2 << 20 };
 
+/* It is on the heap, since a helper may come after all is done. It then reads nothing else. */
+typedef struct {
+    Runs runs;
+    atomic_size_t next;
+    size_t undone; /* The rest is under the lock. */
+    int users;
+    pthread_mutex_t lock;
+    pthread_cond_t ended;
+} Crew;
+
+static void take_runs(Crew *self, bool waits) {
+    const Runs *runs = &self->runs;
+    size_t end = runs->skew + runs->size, done = 0;
+    for (size_t at; (at = atomic_fetch_add(&self->next, runs->run_size)) < end;) {
+        size_t start = GREATER(at, runs->skew) - runs->skew, stop = LESSER(at + runs->run_size, end) - runs->skew;
+        runs->each(runs->context, start, stop);
+        done += stop - start;
+    }
+    pthread_mutex_lock(&self->lock);
+    if (!(self->undone -= done)) pthread_cond_signal(&self->ended);
+    while (waits && self->undone) pthread_cond_wait(&self->ended, &self->lock);
+    bool is_last = !--self->users;
+    pthread_mutex_unlock(&self->lock);
+    if (is_last) free(self);
+}
+
+static void *help(void *crew) { return take_runs(crew, false), NULL; }
+
+/* An idle core of a virtual machine may take milliseconds to wake, so nobody waits for a helper that has yet to begin. */
+void share_out(Runs runs, int threads) {
+    if (!runs.size) return;
+    Crew *crew = threads > 1 ? malloc(sizeof *crew) : NULL;
+    if (!crew) return runs.each(runs.context, 0, runs.size);
+    int helpers = LESSER(threads, MAX_THREADS) - 1;
+    *crew = (Crew){runs, 0, runs.size, 1 + helpers, PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER};
+    while (helpers && start_thread(help, crew, NULL)) helpers--;
+    pthread_mutex_lock(&crew->lock);
+    crew->users -= helpers;
+    pthread_mutex_unlock(&crew->lock);
+    take_runs(crew, true);
+}
+
 typedef struct Sweep {
     void (*each)(const struct Sweep *sweep, size_t start, size_t stop);
     const Py_buffer *to, *other;
-    atomic_size_t next;
 } Sweep;
 
-/* Runs end where huge pages do, so that no two threads clear the same one. */
-static void *work(void *argument) {
-    Sweep *self = argument;
-    size_t skew = (uintptr_t)self->to->buf % RUN_BYTES, end = skew + self->to->len;
-    for (size_t at; (at = atomic_fetch_add(&self->next, RUN_BYTES)) < end;)
-        self->each(self, GREATER(at, skew) - skew, LESSER(at + RUN_BYTES, end) - skew);
-    return NULL;
-}
+static void sweep_run(const void *sweep, size_t start, size_t stop) { ((const Sweep *)sweep)->each(sweep, start, stop); }
 
+/* Runs end where huge pages do, so that no two threads clear the same one. */
 static void run(Sweep *sweep, int threads) {
-    pthread_t helpers[MAX_THREADS];
-    int started = 0;
     Py_BEGIN_ALLOW_THREADS
     if (!is_strided(sweep->to)) prefer_huge_pages(sweep->to);
-    while (started + 1 < LESSER(threads, MAX_THREADS) && start_thread(work, sweep, &helpers[started])) started++;
-    work(sweep);
-    while (started) pthread_join(helpers[--started], NULL);
+    share_out((Runs){sweep_run, sweep, sweep->to->len, RUN_BYTES, (uintptr_t)sweep->to->buf % RUN_BYTES}, threads);
     Py_END_ALLOW_THREADS
 }
 

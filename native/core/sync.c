@@ -8,7 +8,7 @@
 #include <fenv.h>
 #include <math.h>
 
-enum { RUN_VALUES = 4096, MAX_THREADS = 16 };
+enum { RUN_VALUES = 4096, ADDED_VALUES = 1 << 18, MAX_THREADS = 16 };
 /* Every scale of an offer is under this bfloat16, about 1e18, so no run of offers can overflow. */
 enum { SCALE_LIMIT = 0x5d5e };
 
@@ -23,7 +23,7 @@ typedef struct {
     size_t values;
     void (*work)(Share *share, size_t start, size_t stop); /* On a run of values. */
     const uint8_t *part;
-    int width, halves;       /* It goes through the weights, or the momentum too, or neither. */
+    int width, halves;       /* It goes through the weights, or the momentum too. */
     uint8_t *before, *after; /* The blocks' hashes. A pass that only reads has no `after`. */
     Offer offer;
     Step step;
@@ -100,15 +100,19 @@ static void step_run(Share *share, size_t start, size_t stop) {
     }
 }
 
-static void add_run(Share *share, size_t start, size_t stop) {
-    const Pass *pass = share->pass;
+static void add_run(const void *context, size_t start, size_t stop) {
+    const Pass *pass = context;
+    fenv_t own;
+    fegetenv(&own), fesetenv(FE_DFL_ENV);
     size_t rest = (stop - start) % ROW_VALUES, end = stop - rest;
     builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES, pass->step.dither + start * PLACE_STRIDE);
-    if (!rest) return;
-    uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
-    builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1,
-                               pass->step.dither + end * PLACE_STRIDE);
-    memcpy(pass->live + 2 * end, live, 2 * rest);
+    if (rest) {
+        uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
+        builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1,
+                                   pass->step.dither + end * PLACE_STRIDE);
+        memcpy(pass->live + 2 * end, live, 2 * rest);
+    }
+    fesetenv(&own);
 }
 
 static size_t offset_of(const Pass *pass, int half, size_t value) { return (half * pass->values + value) * pass->width; }
@@ -259,14 +263,16 @@ PyObject *sync_step(PyObject *module, PyObject *args) {
 }
 
 PyObject *sync_add(PyObject *module, PyObject *args) {
-    Pass pass = {.work = add_run};
+    Pass pass = {0};
     Py_buffer live, shift;
     int threads;
     unsigned turn;
     if (!PyArg_ParseTuple(args, "O&iw*y*I", variant_converter, &pass.variant, &threads, &live, &shift, &turn)) return NULL;
     if (require(live.len % 2 == 0 && shift.len == 2 * live.len, "the shift has a float32 for each bfloat16")) {
         pass.values = live.len / 2, pass.live = live.buf, pass.shift = shift.buf, pass.step.dither = turn * TURN_STRIDE;
-        run_pass(&pass, threads);
+        Py_BEGIN_ALLOW_THREADS
+        share_out((Runs){add_run, &pass, pass.values, ADDED_VALUES}, threads);
+        Py_END_ALLOW_THREADS
     }
     release((Py_buffer *[]){&live, &shift, NULL});
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
