@@ -1,6 +1,7 @@
 """Offers that travel ahead of their steps. The checker recomputes each update from the commits."""
 
 import contextlib
+import statistics
 from collections import Counter
 
 import pytest
@@ -156,3 +157,12 @@ def test_a_thin_uplink_sends_what_it_can_for_ever_other_parts_and_no_step_waits(
             assert highest_lag(world, hit, 8) <= 3
 
     assert_needs_its_rule(story, Uplink, "missed", lambda *_: None)
+
+
+def test_deposits_make_steps_a_fifth_shorter(reliable):
+    def usual_step_s(gives_early):
+        job = {"striped": True, "update_bytes": 100 << 20, "step_s": 0.01}
+        take_steps(world := group(REGIONS, gives_early=gives_early, **job), 30)
+        return statistics.mean(gaps_s(world, 18))
+
+    assert usual_step_s(True) < 0.8 * usual_step_s(False)

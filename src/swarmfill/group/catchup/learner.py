@@ -337,6 +337,8 @@ class Follower:
         asked = [table[at] for at in self.suppliers if at in table and reachable(table[at])]
         asked = context.with_room(asked) if context.ranked else asked
         near = [peer for peer in asked if 0 < peer.least_rtt_s < FAR_S and context.is_member(peer)]
+        if context.attached:  # Its neighbors may have missed the same update.
+            near = [peer for peer in near if peer.state.index > view.index]
         if near and self._is_settled and self._width == _SUPPLIERS:
             asked = near  # The updates have crossed into this region already.
             self.fetcher.sharers.replace(())
