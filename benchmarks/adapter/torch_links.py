@@ -22,6 +22,7 @@ import json
 import logging
 import math
 import os
+import random
 import re
 import signal
 import statistics
@@ -55,6 +56,8 @@ FAULTS = {
     "unreachable": "one worker cannot reach the last region",
     "route": "the second and third region cannot talk",
     "region": "the last region is lost",
+    "backlog": "every sidecar is frozen for 8 s, while the trainers go on",
+    "wander": "each card's rate wanders between half and five fourths of its own",
     "loss": "far links lose 2% of their packets",
 }
 UNEQUAL_GBPS = 25, 16, 10, 6.3, 4, 2.5, 1.6, 1, 10
@@ -182,6 +185,10 @@ class Group:
             case "region":
                 for name in self.processes.keys() & self.regions[-1]:
                     self.kill(name)
+            case "backlog":
+                self.freeze_sidecars(8)
+            case "wander":
+                threading.Thread(target=self.wander, daemon=True).start()
             case "loss":
                 for pair in itertools.combinations(self.regions, 2):
                     self.set_links(*pair, loss=0.02)
@@ -198,6 +205,23 @@ class Group:
     def kill(self, name):
         self.network.isolate(name)
         self.processes.pop(name).kill()
+
+    def freeze_sidecars(self, seconds):
+        trainers = (psutil.Process(each.pid) for each in self.processes.values())
+        sidecars = [child for each in trainers for child in each.children(recursive=True)]
+        for sidecar in sidecars:
+            sidecar.suspend()
+        time.sleep(seconds)
+        for sidecar in sidecars:
+            sidecar.resume()
+
+    def wander(self):
+        chance, options = random.Random(0), self.options
+        usual = dict(zip(self.processes, itertools.cycle(options.gbps)))
+        while True:
+            gbps = usual[name := chance.choice([*usual])] * 2 ** chance.uniform(-1, 0.3)
+            self.network.set_nic(name, gbps * options.scale)
+            time.sleep(2 / len(usual))
 
     def watch(self, title, seconds):
         spell_s = self.options.spell_s or seconds

@@ -169,7 +169,7 @@ def test_a_member_takes_its_stripes_after_their_step_was_decided(tmp_path, monke
             is_decided = max(each.step for each in workers) > job.exchange.step
             if not is_decided and time.monotonic() < until:
                 asyncio.get_running_loop().call_later(0.01, once_decided, self, job, sender, until)
-            elif job is self._job:
+            elif job is self._total:
                 late.update([job.exchange.step] * is_decided)
                 connect(self, job, sender)
 

@@ -20,6 +20,7 @@ from swarmfill.group import bits, events, tree
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.io import exchanger, step_streams
 from swarmfill.group.io.link_meter import LinkMeter
+from swarmfill.group.io.sum_job import SumJob
 from swarmfill.group.log.records import Member, digest, genesis
 from swarmfill.group.messages import StripePlan
 from swarmfill.group.node.status import Traffic
@@ -159,7 +160,7 @@ def test_a_group_moves_to_stripes_as_it_grows_and_back_as_it_shrinks(tmp_path, m
         fourth.kill()
         await group.until(lambda: founder.standing.size == 3)
         await group.train(workers)
-        assert not founder.service._exchanger._job
+        assert not founder.service._exchanger._sums
         for worker in workers:
             worker.kill()
         await asyncio.sleep(0)
@@ -196,18 +197,18 @@ def test_an_owner_dies_with_half_of_its_stripes_sent(tmp_path, monkeypatch):
 
 def test_a_plan_that_fails_has_let_go_of_its_memory_when_the_next_takes_some(tmp_path, monkeypatch):
     monkeypatch.setattr(exchanger, "_RELEASE_S", 0.5)
-    init, jobs, held = exchanger.SumJob.__init__, [], []
+    init, jobs, held = SumJob.__init__, [], []
 
     async def story(group, workers):
         own = workers[0].service._exchanger
 
-        def note(job, exchange, update, staging):
+        def note(job, exchange, slot, wiring, update, staging):
             if exchange is own._exchange:
                 held.extend(memory() for at, memory in jobs if at == exchange.plan.round)
                 jobs.append((exchange.plan.round, weakref.ref(update.obj)))
-            init(job, exchange, update, staging)
+            init(job, exchange, slot, wiring, update, staging)
 
-        monkeypatch.setattr(exchanger.SumJob, "__init__", note)
+        monkeypatch.setattr(SumJob, "__init__", note)
         workers[3].service.submit = lambda _: None
         await group.train([each for each in workers if each is not workers[3]])
         assert None in held
@@ -293,7 +294,8 @@ def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
         streams.pursue(exchange)
         overflowing[:] = [streams._meter] * overflows
         streams.tick()
-        return sum(each.most_rate for each in streams._job.outbound.values()) / (4 * VALUES)
+        wires = streams._sums.wiring.outbound.values()
+        return sum(each.streams.most_rate for each in wires) / (4 * VALUES)
 
     async def story(group, workers):
         pursue, seen = workers[4].service._exchanger.pursue, []

@@ -14,8 +14,9 @@ import uvloop
 from swarmfill import _native
 from swarmfill.group import events
 from swarmfill.group.allreduce import stripes, sums
-from swarmfill.group.io import exchanger
 from swarmfill.group.io.step_streams import Outbound
+from swarmfill.group.io.step_total import StepTotal
+from swarmfill.group.io.sum_job import SumJob
 from swarmfill.group.log import records
 from swarmfill.updates import gradients
 from tests.group import rig
@@ -29,7 +30,7 @@ def flip_in_a_tree(monkeypatch, flip):
 
 
 def flip_in_an_owner(monkeypatch, flip):
-    ship = exchanger.SumJob.ship
+    ship = SumJob.ship
 
     def shipped(job, *limits, **named):
         for stripe, _, own in job.circuit._ships:
@@ -38,7 +39,7 @@ def flip_in_an_owner(monkeypatch, flip):
                 flip(job.update[start:stop])
         return ship(job, *limits, **named)
 
-    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
+    monkeypatch.setattr(SumJob, "ship", shipped)
 
 
 @pytest.mark.parametrize("value", [np.nan, 3e36, TOTAL + 1, TOTAL * (1 + 2**-20)])
@@ -79,7 +80,7 @@ def test_a_sum_that_its_gradients_cannot_have_given_is_left_out(
 def test_a_sum_is_repeated_if_a_contributor_dies_before_it_reports_its_checksum(
     tmp_path, monkeypatch
 ):
-    flipped, checksum, ship = [], exchanger.SumJob.checksum.fget, exchanger.SumJob.ship
+    flipped, checksum, ship = [], StepTotal.checksum.fget, SumJob.ship
     spoiled_step, summed = -1, set()
 
     def shipped(job, *limits, **named):
@@ -108,8 +109,8 @@ def test_a_sum_is_repeated_if_a_contributor_dies_before_it_reports_its_checksum(
             worker.kill()
         return [each for worker in others for each in worker.steps.values()]
 
-    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
-    monkeypatch.setattr(exchanger.SumJob, "checksum", property(reported))
+    monkeypatch.setattr(SumJob, "ship", shipped)
+    monkeypatch.setattr(StepTotal, "checksum", property(reported))
     totals = [np.frombuffer(each.payload, np.float32) for each in uvloop.run(play())]
     assert flipped and all(len(np.unique(each)) <= 1 for each in totals)
 
@@ -127,14 +128,14 @@ def test_a_lone_contributors_weighted_sum_passes_its_check(tmp_path, caplog):
 
 
 def flip_in_waiting_rows(monkeypatch, flip):
-    add = exchanger.SumJob.add
+    add = SumJob.add
 
     def added(job, stripes):
         for name in job.exchange.duties[stripes[0]].feeders:
-            flip(job.staging[job._places[stripes[0], name] :])
+            flip(job.staging[job._wiring.places[stripes[0], name] :])
         add(job, stripes)
 
-    monkeypatch.setattr(exchanger.SumJob, "add", added)
+    monkeypatch.setattr(SumJob, "add", added)
 
 
 def flip_in_an_addition(monkeypatch, flip):
@@ -179,17 +180,17 @@ def flip_in_a_product(monkeypatch, flip):
 
 def flip_between_two_additions(monkeypatch, flip):
     """The leader owns every stripe. Its second feeder waits until the first has been added."""
-    ship, collect, begun = exchanger.SumJob.ship, exchanger.SumJob.collect, []
+    ship, collect, begun = SumJob.ship, SumJob.collect, []
 
     def shipped(job):
         plan = job.exchange.plan
         is_second = job.exchange.me.name == max({"w2", "w3"} - {plan.leader})
         if is_second and plan.contributors == b"\x07" and plan not in begun:
-            asyncio.get_running_loop().call_later(0.005, job.stirred.set)
+            asyncio.get_running_loop().call_later(0.005, shipped, job)
             return 0
         return ship(job)
 
-    def noted(job, stocks):
+    def noted(job):
         landed = job.circuit.landed
 
         def flipped(stripe, sender):
@@ -200,11 +201,11 @@ def flip_between_two_additions(monkeypatch, flip):
             landed(stripe, sender)
 
         with mock.patch.object(job.circuit, "landed", flipped):
-            return collect(job, stocks)
+            return collect(job)
 
     monkeypatch.setattr(stripes, "shares", lambda view, *_: bytes(len(view.slots)))
-    monkeypatch.setattr(exchanger.SumJob, "ship", shipped)
-    monkeypatch.setattr(exchanger.SumJob, "collect", noted)
+    monkeypatch.setattr(SumJob, "ship", shipped)
+    monkeypatch.setattr(SumJob, "collect", noted)
 
 
 def flip_on_the_way(monkeypatch, flip):

@@ -13,6 +13,10 @@ from swarmfill.group.messages import StripePlan
 HEAVIEST = 2.0**24
 """The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
 KEPT_STEPS, _KEPT_BYTES = 16, 512 << 20
+SERIES_S = 20.0
+"""After so long a pause a new series begins, and after twice that the sums of the old are freed."""
+Term = tuple[memoryview, float]
+"""Values with their weight."""
 
 
 def is_kept(steps: int, size_bytes: int) -> bool:
@@ -46,8 +50,8 @@ class Exchange(NamedTuple):
     plan: StripePlan
     reduction: Reduction
     duties: tuple[Duty, ...]
+    """In the sum of each of the plan's slots."""
     contribution: Contribute | None
-    """While it `is_awaiting`, an owner has a guess from its deposits, and any other has none."""
     members: dict[str, Member]
     peers: dict[str, Member]
     """Those that it sends to or hears from."""
@@ -65,15 +69,15 @@ class Exchange(NamedTuple):
     def is_same_sum(self, other: Exchange) -> bool:
         return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)
 
-    def own_term(self, stripe: int) -> tuple[memoryview, float] | None:
-        """This member's values in a stripe, with their weight."""
-        own, (start, stop) = self.contribution, self.duties[stripe][:2]
-        if not (own and own.slots):
-            return (memoryview(own.payload)[start:stop], own.weight) if own else None
-        place, first = divmod(start, own.slots.offer_bytes)
-        if not (offer := own.offers[place]):
-            return None
-        return memoryview(offer.payload)[first:][: stop - start], lifted(offer.weight, self.lift)
+    def committed(self, slot: int) -> Term | None:
+        """What this member has given for one of the plan's slots."""
+        if not ((own := self.contribution) and own.slots):
+            return (memoryview(own.payload), own.weight) if own else None
+        offer = own.offers[slot - own.slots.first]
+        return self.term_of(offer) if offer else None
+
+    def term_of(self, offer: Deposit) -> Term:
+        return memoryview(offer.payload), lifted(offer.weight, self.lift)
 
 
 class Routes(NamedTuple):

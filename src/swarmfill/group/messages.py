@@ -122,6 +122,25 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The ranks that have held a sum up. The streams to and from them are not used again."""
     unawaited: bytes = b""
     """The ranks that the step goes without. Their parents do not wait for their parts."""
+    first_slot: Count = 0
+    ahead: Annotated[int, msgspec.Meta(ge=0, le=MAX_DEPOSITS)] = 0
+    """So many slots after the step's may be summed meanwhile."""
+    began: tuple[Count, Attempt] | None = None
+    """The round and the attempt of the first plan in its series, unless it is that one."""
+
+    @property
+    def series(self) -> tuple[int, Attempt]:
+        return self.began or (self.round, self.attempt)
+
+    @property
+    def slots(self) -> range:
+        """A gradient that is not drawn from deposits counts as one."""
+        count = self.length // self.offer_bytes if self.offer_bytes else 1
+        return range(self.first_slot, self.first_slot + count)
+
+    @property
+    def open_slots(self) -> range:
+        return range(self.first_slot, self.slots.stop + self.ahead)
 
     def rates_by_name(self, slots: tuple[str, ...]) -> dict[str, float]:
         return {name: 2 ** (log / 6) for name, log in zip(slots, self.rates, strict=False) if log}
@@ -196,6 +215,8 @@ class PeerState(msgspec.Struct, frozen=True, omit_defaults=True):
     plan: StripePlan | None = None
     settled: bool = False
     """Everybody at or below the sender holds the plan's total."""
+    progress: Count = 0
+    """It changes with each news in the sender's tally that the leader may be waiting for."""
     lacks: bool = False
     """The next record was offered without its update, which the sender does not hold."""
     spread: Ballot = NO_BALLOT

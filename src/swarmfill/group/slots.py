@@ -6,14 +6,12 @@ import itertools
 
 from msgspec.structs import replace
 
-from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deposit, Flaw, Slots
+from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deposit, Flaw
 
 
 class Deposits:
     def __init__(self) -> None:
         self._held: dict[int, Deposit] = {}
-        self._next_slot = -1
-        """The first after those of the last commit."""
 
     def put(self, deposit: Deposit) -> None:
         """Beyond the limit, the lowest slot is emptied."""
@@ -29,7 +27,6 @@ class Deposits:
         """
         if not (slots := contribution.slots):
             return contribution
-        self._next_slot = slots.numbers.stop
         held = {each.ticket: each for each in map(self._held.get, slots.numbers) if each}
         offers = tuple(map(held.get, contribution.tickets))
         lengths = {len(each.payload) for each in offers if each}
@@ -37,15 +34,6 @@ class Deposits:
         if is_whole and lengths == {slots.offer_bytes} and not contribution.flaw:
             return replace(contribution, offers=offers)
         return replace(contribution, flaw=Flaw.DECLARED, offers=(None,) * slots.count)
-
-    def foresee(self, step: int, length: int, offer_bytes: int) -> Contribute | None:
-        """What the trainer should commit next, if it has deposited all of that."""
-        numbers = range(self._next_slot, self._next_slot + length // offer_bytes)
-        offers = tuple(map(self._held.get, numbers))
-        if not all(each and each.is_sure and len(each.payload) == offer_bytes for each in offers):
-            return None
-        slots = Slots(numbers.start, len(numbers), offer_bytes)
-        return Contribute(step, 1.0, b"", slots=slots, offers=offers)
 
     def deposits(self, entered: Contribute | None) -> tuple[Deposit, ...]:
         """A slot that a commit has drawn on holds what it held then."""

@@ -9,8 +9,8 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce.attempts import Attempts
 from swarmfill.group.allreduce.deposits import Consignment
+from swarmfill.group.allreduce.depot import Intake
 from swarmfill.group.messages import Decided, Offer, Slice, StripePlan
-from swarmfill.group.slots import Deposits
 from swarmfill.lab.simulator import exchanger, model
 from swarmfill.lab.simulator.model import Host
 from swarmfill.outer.uplink import Uplink
@@ -47,7 +47,7 @@ def run():
 
 
 def test_an_offer_that_was_taken_back_is_in_no_update():
-    assert_needs_its_rule(run, exchanger._Job, "checksum", 0)
+    assert_needs_its_rule(run, exchanger._Step, "checksum", 0)
 
 
 def test_a_step_goes_without_nobody_for_an_offer_that_was_taken_back():
@@ -112,9 +112,13 @@ def test_a_link_that_the_syncs_nearly_fill_counts_in_each_and_is_sent_no_copy():
     assert_needs_its_rule(story, Attempts, "is_receiving", False)
 
 
+def own_commit_only(intake, exchange, _, take_own=Intake.take_own):
+    take_own(intake, exchange, None)
+
+
 @pytest.mark.parametrize(
     "mutant",
-    [(StripePlan, "is_hopeful", property(lambda _: False)), (Deposits, "foresee", lambda *_: None)],
+    [(StripePlan, "is_hopeful", property(lambda _: False)), (Intake, "take_own", own_commit_only)],
 )
 def test_the_sum_waits_for_no_trainer_that_has_deposited_its_offer(reliable, mutant):
     def story():

@@ -78,6 +78,19 @@ class Attempts:
         return self.headway.summed is not None and not self._below & ~self.holders
 
     @property
+    def progress(self) -> int:
+        """As `PeerState` has it: whether most at or below it hold the total, and whether all the
+        contributors there have their checksums."""
+        context = self._context
+        if not (self.plan and self.plan.offer_bytes and self._below):
+            return 0
+        is_spread = 4 * (self._below & self.holders).bit_count() >= 3 * self._below.bit_count()
+        giving = int.from_bytes(self.plan.contributors, "little")
+        below = [context.peer(n) for n in context.children() if giving & context.topology.mask(n)]
+        is_marked = self.headway.checksum is not None and len(self.tallies(below)) == len(below)
+        return 2 * is_spread + (is_marked and all(each.state.progress % 2 for each in below))
+
+    @property
     def age_s(self) -> float:
         return self._context.clock.now - self._followed_at
 
@@ -137,7 +150,9 @@ class Attempts:
         nested = nested and max(len(plan.shares), len(plan.rates)) <= len(view.slots)
         offers, rest = divmod(plan.length, plan.offer_bytes or plan.length or 1)
         is_cut = not (rest or plan.length % view.unit_bytes or plan.offer_bytes % view.unit_bytes)
-        if not (nested and is_cut and offers <= MAX_DEPOSITS and view.is_striped(plan.length)):
+        is_cut &= offers + plan.ahead <= MAX_DEPOSITS and (plan.is_hopeful or not plan.ahead)
+        is_cut &= bool(plan.offer_bytes) or not (plan.first_slot or plan.began or plan.is_hopeful)
+        if not (nested and is_cut and view.is_striped(plan.length)):
             raise ProtocolError("a plan's members or length are impossible")
 
     def poll(self, contribution: Contribute | None) -> None:
@@ -155,8 +170,6 @@ class Attempts:
                 self.follow(plan, contribution)
         if self.plan and self._awaits_gradient and contribution:
             self._enter(self.plan, contribution)
-        elif self.plan and self._awaits_gradient and not self.exchange:
-            self._begin_ahead(self.plan)
         if self.plan:
             for tally in self.tallies(self._context.peers.table.values()):
                 self.holders |= int.from_bytes(tally.holders, "little") & self.receivers
@@ -178,31 +191,18 @@ class Attempts:
             context.routes = stripes.routes(view, plan, me)
         if self._awaits_gradient and contribution:
             self._enter(plan, contribution)
-        elif self._awaits_gradient:
-            self._begin_ahead(plan)
+        elif self._awaits_gradient:  # Its trainer may still be applying the last step.
+            self.exchange = self._exchange_for(plan, None) if plan.offer_bytes else None
         # One that came back under its name, with no rank, must not stand in for its past self.
         elif mask & self.receivers or (me in plan.guests and not mask):
             self.exchange = self._exchange_for(plan, None)
 
-    def _begin_ahead(self, plan: StripePlan) -> None:
-        """Its trainer may still be applying the last step, which need not hold this sum up."""
-        context, view = self._context, self._context.view
-        if not plan.offer_bytes:
-            return
-        if context.me.name not in stripes.owners(view, plan):
-            self.exchange = self._exchange_for(plan, None)
-        elif plan.is_hopeful and (
-            own := context.deposits.foresee(view.step, plan.length, plan.offer_bytes)
-        ):
-            self._started_at = self._moved_at = context.clock.now
-            self.exchange = self._exchange_for(plan, own)
-
     def _enter(self, plan: StripePlan, contribution: Contribute) -> None:
-        offer_bytes = contribution.slots.offer_bytes if contribution.slots else 0
-        self._awaits_gradient = False
+        slots, self._awaits_gradient = contribution.slots, False
+        cut = (slots.first, slots.offer_bytes) if slots else (0, 0)
         if not self.exchange:
             self._started_at = self._moved_at = self._context.clock.now
-        if (contribution.size_bytes, offer_bytes) == (plan.length, plan.offer_bytes):
+        if (contribution.size_bytes, *cut) == (plan.length, plan.first_slot, plan.offer_bytes):
             self.exchange = self._exchange_for(plan, contribution)
         else:
             self.exchange = None

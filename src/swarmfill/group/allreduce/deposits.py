@@ -17,9 +17,9 @@ from swarmfill.group.messages import MAX_CRATES, Crate, Manifest, StripePlan
 
 
 def drawn(entered: Contribute | None, plan: StripePlan | None) -> tuple[int, ...]:
-    """As `Dispatch` has it. A sole owner may have no slots of its own to go by."""
+    """As `Dispatch` has it."""
     offers = entered.offers if entered else ()
-    is_plain = not plan or (plan.is_hopeful and any(plan.shares))
+    is_plain = not plan or plan.is_hopeful
     if is_plain and all(each and each.is_sure for each in offers):
         return ()
     return tuple(each.ticket if each else 0 for each in offers)

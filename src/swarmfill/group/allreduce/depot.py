@@ -1,6 +1,6 @@
 """An owner's side of the deposits: the stripes that it keeps, and those that a sum takes.
 
-A hopeful plan takes whatever a member has deposited in the slots of the owner's own offers.
+A hopeful plan takes whatever a member has deposited in each of its open slots.
 So it does not wait for a member that is still receiving the last total. If that member then commits
 something else, the marks do not cancel, and the next plan takes only what has been committed.
 """
@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 
 from swarmfill.errors import ProtocolError
 from swarmfill.group.events import MAX_DEPOSITS
-from swarmfill.group.exchange import Exchange, lifted
+from swarmfill.group.exchange import Dispatch, Exchange, Term, lifted
 from swarmfill.group.messages import Crate, Manifest
 
 T = TypeVar("T")
@@ -60,48 +60,65 @@ class Stock(Generic[T]):
         if sink in self._crates:
             self._crates[sink][1][stripe] = values
 
-    def ticket(self, exchange: Exchange, place: int) -> int | None:
-        """Of the offer at that place in the sender's gradient. 0 for none, and None until known."""
-        manifest, plan, own = self.manifest, exchange.plan, exchange.contribution
+    def ticket(self, exchange: Exchange, slot: int) -> int | None:
+        """Of the sender's offer in that slot. 0 for none, and None until known."""
+        manifest, plan = self.manifest, exchange.plan
         if self.run != exchange.run:
             return None
-        if manifest.round == plan.round and place < len(manifest.drawn):
-            return manifest.drawn[place]
-        slots = own.slots if own and plan.is_hopeful else None
-        return manifest.sure.get(slots.first + place) if slots else None
+        if manifest.round == plan.round and 0 <= slot - plan.first_slot < len(manifest.drawn):
+            return manifest.drawn[slot - plan.first_slot]
+        return manifest.sure.get(slot) if plan.is_hopeful else None
 
     def crates(self, ticket: int) -> Iterator[tuple[Crate, Mapping[int, T]]]:
         return (each for each in self._crates.values() if each[0].ticket == ticket)
 
 
 class Intake:
-    """The stripes that one sum has yet to take from the deposits."""
+    """What the sum of one slot has yet to take from the deposits, this member's own among them."""
 
-    def __init__(self, exchange: Exchange) -> None:
-        self._per_offer = len(exchange.duties) * exchange.plan.offer_bytes // exchange.plan.length
-        self._lacking = defaultdict[tuple[int, str], set[int]](set)
-        for number, duty in enumerate(exchange.duties):
+    def __init__(self, exchange: Exchange, slot: int) -> None:
+        self._slot, self._duties = slot, exchange.duties
+        self._own: Term | None = None
+        self.has_own = False
+        """It knows what this member gives, if anything. Nothing can be added before."""
+        self._lacking = defaultdict[str, set[int]](set)
+        for stripe, duty in enumerate(exchange.duties):
             for name in duty.depositors:
-                place, stripe = divmod(number, self._per_offer)
-                self._lacking[place, name].add(stripe)
+                self._lacking[name].add(stripe)
+        self.take_own(exchange, None)
+
+    def own_term(self, stripe: int) -> Term | None:
+        start, stop = self._duties[stripe][:2]
+        return (self._own[0][start:stop], self._own[1]) if self._own else None
+
+    def take_own(self, exchange: Exchange, dispatch: Dispatch | None) -> None:
+        plan, slot = exchange.plan, self._slot
+        if self.has_own:
+            return
+        if not exchange.is_awaiting and (slot in plan.slots or not exchange.contribution):
+            self._own, self.has_own = exchange.committed(slot), True
+        elif plan.is_hopeful and dispatch:
+            for each in dispatch.deposits:
+                if each.slot == slot and each.is_sure and len(each.payload) == plan.offer_bytes:
+                    self._own, self.has_own = exchange.term_of(each), True
 
     def take(
         self, exchange: Exchange, stocks: Mapping[str, Stock[T]]
     ) -> Iterator[tuple[int, str, tuple[T, float] | None]]:
         """Each of the sum's stripes that has come, with its sender, and its values and weight."""
-        cut = exchange.plan.offer_bytes, exchange.duties[0].stop
-        for (place, name), lacking in [*self._lacking.items()]:
-            stock, first = stocks.get(name), place * self._per_offer
-            if not stock or (ticket := stock.ticket(exchange, place)) is None:
+        cut = exchange.plan.offer_bytes, self._duties[0].stop
+        for name, lacking in [*self._lacking.items()]:
+            stock = stocks.get(name)
+            if not stock or (ticket := stock.ticket(exchange, self._slot)) is None:
                 continue
             if not ticket:
-                yield from ((first + stripe, name, None) for stripe in sorted(lacking))
+                yield from ((stripe, name, None) for stripe in sorted(lacking))
                 lacking.clear()
             for crate, landed in stock.crates(ticket):
                 if (crate.offer_bytes, crate.stripe_bytes) == cut:
                     weight = lifted(crate.weight, exchange.lift)
                     for stripe in sorted(lacking.intersection(landed)):
                         lacking.remove(stripe)
-                        yield first + stripe, name, (landed[stripe], weight)
+                        yield stripe, name, (landed[stripe], weight)
             if not lacking:
-                del self._lacking[place, name]
+                del self._lacking[name]

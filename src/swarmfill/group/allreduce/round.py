@@ -130,11 +130,12 @@ class Round:
             slots[rank] for rank, each in timings.items() if each.must_count and rank < len(slots)
         ]
 
-    def offer_bytes(self, ranks: int) -> int:
-        """For the leader: as `StripePlan` has it, by what most of these ranks have committed."""
+    def cut(self, ranks: int) -> tuple[int, int]:
+        """For the leader: a plan's `offer_bytes` and `first_slot`, by most of these ranks."""
         timings = self.collection.total().timings
         said = (timings.get(rank, Timing()).slots for rank in bits.ranks(ranks))
-        return statistics.median_high([slots.offer_bytes if slots else 0 for slots in said] or [0])
+        cuts = sorted((slots.offer_bytes, slots.first) if slots else (0, 0) for slots in said)
+        return cuts[len(cuts) // 2] if cuts else (0, 0)
 
     def passers(self, length: int) -> int:
         """For the leader: the ranks whose slots are all empty. They keep their part in the sum."""

@@ -15,8 +15,6 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import cells
@@ -156,24 +154,19 @@ def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) 
 
 
 def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
-    """For one of the plan's receivers or guests. All the offers of a gradient are cut alike."""
+    """For one of the plan's receivers or guests, in the sum of one slot."""
     found, length = layout(view, plan), plan.offer_bytes or plan.length
     ways = max(len(found.cells), *(len(cell.seats) for cell in found.cells))
     size = min(length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, length // 4), 2 * length // MAX_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
     roles = found.cells, found.roots, found.contributors
-    own = _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
-    return own + tuple(
-        Duty(start + duty.start, start + duty.stop, *duty[2:])
-        for start in range(length, plan.length, length)
-        for duty in own
-    )
+    return _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
 
 
 def routes(view: View, plan: StripePlan, me: str) -> Routes:
     """A member deposits the stripes to which it adds nothing."""
-    own, taken = duties(view, replace(plan, length=plan.offer_bytes), me), dict[str, list[int]]()
+    own, taken = duties(view, plan, me), dict[str, list[int]]()
     for stripe, duty in enumerate(own):
         if duty.parent in view.members and not duty.feeders:
             taken.setdefault(duty.parent, []).append(stripe)
@@ -304,6 +297,7 @@ class Circuit:
         """So many of the first hold their totals."""
         self._ships: list[Ship] = []
         self._sums: list[int] = []
+        self._summed: set[int] = set()
         for stripe, duty in enumerate(duties):
             if duty.feeders:
                 continue
@@ -334,10 +328,19 @@ class Circuit:
         return not self._awaited[stripe]
 
     def summed(self, stripe: int) -> None:
+        self._summed.add(stripe)
         if parent := self._duties[stripe].parent:
             self._ships.append(Ship(stripe, parent))
         else:
             self._spread(stripe)
+
+    def send_again(self, name: str) -> None:
+        """All that this member has made for that one, and that one may not have got."""
+        self._ships = [each for each in self._ships if each.to != name]
+        for stripe, duty in enumerate(self._duties):
+            is_due = name == duty.parent and stripe in self._summed and not self._whole[stripe]
+            if is_due or (self._whole[stripe] and name in duty.followers):
+                self._ships.append(Ship(stripe, name))
 
     def ships(self) -> Iterator[Ship]:
         ships, self._ships = self._ships, []

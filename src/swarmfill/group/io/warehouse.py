@@ -2,40 +2,17 @@
 
 from __future__ import annotations
 
-import ctypes
 import socket
 import time
-import weakref
-from collections import deque
 from collections.abc import Collection
 
 from swarmfill import _native
 from swarmfill.group.allreduce.depot import Stock
+from swarmfill.group.io.shelves import Shelves
 from swarmfill.group.io.step_streams import KEPT_S, Inbound, landed_in, open_sink
 from swarmfill.group.messages import Crate, Manifest
-from swarmfill.net.frames import allocate
 
-_LEAST_KEPT_BYTES, _MOST_KEPT = 64 << 10, 96
-
-
-class _Shelves:
-    """Memory that is used again, since a fresh page can cost more than the bytes that it gets."""
-
-    def __init__(self) -> None:
-        self.free: deque[memoryview] = deque(maxlen=_MOST_KEPT)
-
-    def take(self, size_bytes: int) -> memoryview:
-        """It is free again once its last view has gone. A sum may outlast the crate's listing."""
-        if size_bytes < _LEAST_KEPT_BYTES:
-            return memoryview(bytearray(size_bytes))
-        for _ in range(len(self.free)):
-            if size_bytes <= len(memory := self.free.pop()) <= 2 * size_bytes:
-                break
-        else:
-            memory = allocate(size_bytes * 5 // 4)
-        lent = (ctypes.c_ubyte * size_bytes).from_buffer(memory)
-        weakref.finalize(lent, self.free.append, memory).atexit = False
-        return memoryview(lent).cast("B")
+_MOST_KEPT = 192
 
 
 class _Dock:
@@ -54,7 +31,7 @@ class _Dock:
 
 class Warehouse:
     def __init__(self, bell: socket.socket) -> None:
-        self._bell, self._shelves = bell, _Shelves()
+        self._bell, self._shelves = bell, Shelves(_MOST_KEPT)
         self._docks: dict[str, _Dock] = {}
         self.stocks: dict[str, Stock[memoryview]] = {}
 

@@ -114,7 +114,7 @@ class Heartbeats:
         up = view.members[upstream].address if upstream else None
         now, attempts = context.clock.now, replica.round.attempts
         reports_its_root = not context.ranked or bool(view.roots.parts)
-        spread = replica.spread()
+        spread, progress = replica.spread(), attempts.progress
         told_spread = view.voters if office or not parent else (parent,)
         shared, leader, lacks = _Shared(context, self), replica.leader, bool(replica.bare_offer)
         for peer in self._audience():
@@ -148,6 +148,7 @@ class Heartbeats:
                 root_report=context.root_report if reports_its_root and name == leader else None,
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
                 settled=attempts.settled and (is_up or peer.state.want),
+                progress=progress if is_up or peer.state.want else 0,
                 spread=spread if is_up or peer.state.want or name in told_spread else NO_BALLOT,
                 lacks=lacks,
                 call=office.roll.number if office and name in office.roll.called else 0,

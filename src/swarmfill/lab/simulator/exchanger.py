@@ -6,7 +6,7 @@ import array
 import functools
 import itertools
 import zlib
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Collection
 from typing import Protocol, cast
 
@@ -14,20 +14,21 @@ from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.allreduce.deposits import Consignment, Departures
 from swarmfill.group.allreduce.depot import Intake, Stock
+from swarmfill.group.allreduce.series import Series
 from swarmfill.group.allreduce.stripes import Arrivals, Circuit
 from swarmfill.group.context import Summed
 from swarmfill.group.events import Shipped
-from swarmfill.group.exchange import KEPT_STEPS, Dispatch, Exchange, is_kept
+from swarmfill.group.exchange import KEPT_STEPS, Dispatch, Exchange, Term, is_kept
 from swarmfill.group.log.records import Member, digest
-from swarmfill.group.messages import Manifest, StripePlan
+from swarmfill.group.messages import Attempt, Manifest, StripePlan
 from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.streams import Shipment, Streams
 from swarmfill.lab.simulator.timeline import Lane
 
 _TELL_S = 0.5
-_Tag = tuple[bytes, StripePlan]
-_Term = tuple[memoryview, float]
+_Tag = tuple[bytes, tuple[int, Attempt], int]
+"""A run, a series and a slot."""
 
 
 class Driver(Protocol):
@@ -44,44 +45,63 @@ class Driver(Protocol):
 
 
 class _Job:
-    """Only deposits are marked, since no bit flips here."""
+    """The sum of one slot. Only deposits are marked, since no bit flips here."""
 
-    def __init__(self, exchange: Exchange) -> None:
-        self.exchange, self.tag = exchange, (exchange.run, exchange.plan)
+    def __init__(self, exchange: Exchange, slot: int, sink: int) -> None:
+        self.exchange, self.slot, self.sink = exchange, slot, sink
+        self.tag = exchange.run, exchange.plan.series, slot
         ships_own = exchange.contribution is not None and not exchange.plan.offer_bytes
-        self.circuit, self.intake = Circuit(exchange.duties, ships_own), Intake(exchange)
+        self.circuit, self.intake = Circuit(exchange.duties, ships_own), Intake(exchange, slot)
         self.values: dict[tuple[int, str | None], list[float]] = {}
-        self.summed: Summed | None = None
-        self.arrivals, self.moved_at = Arrivals(), dict[str, float]()
         self.used_marks = 0
         self.unadded = {n for n, d in enumerate(exchange.duties) if d.feeders or not d.parent}
+
+
+class _Step:
+    """It gathers the totals of one plan's slots."""
+
+    def __init__(self, exchange: Exchange, jobs: list[_Job]) -> None:
+        self.exchange, self.jobs = exchange, jobs
+        self.summed: Summed | None = None
+        self.arrivals = Arrivals()
+        self.told: tuple[bool, int | None] = False, None
+        self._checksum: int | None = None
 
     @property
     def checksum(self) -> int | None:
         exchange = self.exchange
         if not exchange.plan.offer_bytes:
             return 0
-        if exchange.is_awaiting or self.unadded:
-            return None
-        given = (_mark(n, exchange.own_term(n)) for n in range(len(exchange.duties)))
-        return checksums.total([*given, -self.used_marks])
+        if self._checksum is None and not (
+            exchange.is_awaiting or any(job.unadded for job in self.jobs)
+        ):
+            given = (
+                _mark((job.slot, n), (own[0][duty.start : duty.stop], own[1]))
+                for job in self.jobs
+                if (own := exchange.committed(job.slot))
+                for n, duty in enumerate(exchange.duties)
+            )
+            self._checksum = checksums.total([*given, *(-job.used_marks for job in self.jobs)])
+        return self._checksum
 
 
-def _mark(stripe: int, term: _Term | None) -> int:
-    return zlib.crc32(repr((stripe, bytes(term[0]), term[1])).encode()) if term else 0
+def _mark(place: tuple[int, int], term: Term | None) -> int:
+    return zlib.crc32(repr((place, bytes(term[0]), term[1])).encode()) if term else 0
 
 
-def _weighted(term: _Term | None) -> list[float]:
+def _weighted(term: Term | None) -> list[float]:
     return [term[1] * value for value in array.array("f", bytes(term[0]))] if term else []
 
 
 class Exchanger:
     def __init__(self, world: Environment, sidecar: Driver) -> None:
         self._world, self._sidecar, self._name = world, sidecar, sidecar.host.name
-        self._job: _Job | None = None
-        self._decided: deque[_Job] = deque()
-        self._waiting = defaultdict[tuple[str, int], dict[int, tuple[_Tag, list[float]]]](dict)
-        """By sender and round, the stripes that have yet to be taken."""
+        self._series: Series[_Job] | None = None
+        self._step: _Step | None = None
+        self._decided: deque[_Step] = deque()
+        self._waiting: dict[_Tag, tuple[int, dict[tuple[str, int], list[float]]]] = {}
+        """The stripes that have yet to be taken, by sender, and the round in which they came."""
+        self._sinks, self._moved_at = itertools.count(), dict[str, float]()
         self.sums, self.deposits = (Streams(world, sidecar.lane, self._name) for _ in range(2))
         self._dispatch: Dispatch | None = None
         self._consignments: dict[Member, Consignment] = {}
@@ -90,17 +110,18 @@ class Exchanger:
         self._closed: set[tuple[str, bytes]] = set()
 
     def pursue(self, exchange: Exchange | None, dispatch: Dispatch | None = None) -> None:
-        job, before, self._dispatch = self._job, self._dispatch, dispatch
-        if job and exchange and exchange.is_same_sum(job.exchange):
-            if job.exchange is not exchange:
-                job.exchange = exchange
-                self._sidecar.lane.later(0.0, self._report)
-        elif job or exchange:
+        step, before, self._dispatch = self._step, self._dispatch, dispatch
+        if step and self._series and exchange and exchange.is_same_sum(step.exchange):
+            if step.exchange is not exchange:
+                step.exchange = self._series.exchange = exchange
+                self._sidecar.lane.later(0.0, self._advance)
+        elif step or exchange:
             self._follow(exchange)
         if not (dispatch and before and (dispatch.run, dispatch.me) == (before.run, before.me)):
             self._renew({to.name for to in self._consignments})
         if dispatch and not dispatch.is_same(before):
             self._consign(dispatch)
+            self._sidecar.lane.later(0.0, self._advance)
 
     def tick(self) -> None:
         now = self._world.timeline.now
@@ -180,17 +201,23 @@ class Exchanger:
     # Sums.
 
     def _follow(self, exchange: Exchange | None) -> None:
-        last, decided, self._job = self._job, self._decided, exchange and _Job(exchange)
-        if last and last.summed and not (exchange and exchange.plan.round == last.tag[1].round):
+        last, decided, series, self._step = self._step, self._decided, self._series, None
+        is_same_round = last and exchange and exchange.plan.round == last.exchange.plan.round
+        if last and last.summed and not is_same_round:
             decided.appendleft(last)
-        while not is_kept(len(decided), sum(each.tag[1].length for each in decided)):
+        while not is_kept(len(decided), sum(each.exchange.plan.length for each in decided)):
             decided.pop()
-        self.sums.recall({*decided}.__contains__)
+        if exchange:
+            series = series if series and series.goes_on_in(exchange) else Series(exchange)
+            series.follow(exchange, lambda slot: _Job(exchange, slot, next(self._sinks)))
+            self._step = _Step(exchange, series.due)
+        self._series = series = series if series and (exchange or series.is_lasting) else None
+        kept = {job for each in decided for job in each.jobs}
+        self.sums.recall(kept.union(series.jobs.values() if series else ()).__contains__)
         if not exchange:
             return
         oldest = exchange.plan.round - 2 * KEPT_STEPS
-        for key in [key for key in self._waiting if key[1] < oldest]:
-            del self._waiting[key]
+        self._waiting = {tag: each for tag, each in self._waiting.items() if each[0] >= oldest}
         renewed = exchange.members if exchange.plan.fresh else exchange.renewed
         if renewed and self._dispatch:
             self.sums.recall(lambda _: False, renewed)
@@ -202,59 +229,78 @@ class Exchanger:
         self._sidecar.lane.later(0.0, self._advance)
 
     def _report(self) -> None:
-        if not (job := self._job):
+        if not ((step := self._step) and self._series):
             return
-        awaited, now = job.circuit.awaited, self._world.timeline.now
+        awaited, now = self._series.awaited, self._world.timeline.now
         for name in (*awaited.terms, *awaited.totals):
             theirs = peer.exchanger if (peer := self._peer(name)) else None
             if theirs and any(
                 each.is_moving(self._name) for each in (theirs.sums, theirs.deposits)
             ):
-                job.moved_at[name] = now
-        rate, link_s = self._measure(job.exchange.plan.length)
-        awaited = job.arrivals.look(awaited, job.moved_at, now)
-        headway = Headway(len(job.values), awaited, job.summed, rate, 0.0, link_s, job.checksum)
-        self._sidecar.on_headway(job.exchange, headway)
+                self._moved_at[name] = now
+        rate, link_s = self._measure(step.exchange.plan.length)
+        awaited = step.arrivals.look(awaited, self._moved_at, now)
+        moved = sum(len(job.values) for job in step.jobs)
+        headway = Headway(moved, awaited, step.summed, rate, 0.0, link_s, step.checksum)
+        self._sidecar.on_headway(step.exchange, headway)
 
-    def _receive(self, sender: str, tag: _Tag, stripe: int, values: list[float]) -> None:
-        self._waiting[sender, tag[1].round][stripe] = tag, values
+    def _receive(
+        self, sender: str, tag: _Tag, stripe: int, values: list[float], round: int
+    ) -> None:
+        self._waiting.setdefault(tag, (round, {}))[1][sender, stripe] = values
         self._advance()
 
     def _advance(self) -> None:
-        if not (job := self._job) or job.summed:
+        if not (series := self._series):
             return
-        exchange, circuit, values = job.exchange, job.circuit, job.values
-        self._collect(job)
-        for stripe in circuit.sums(len(exchange.duties)):
-            duty = exchange.duties[stripe]
-            terms = [values[stripe, name] for name in duty.feeders]
-            terms += [_weighted(exchange.own_term(stripe)), [0.0] * ((duty.stop - duty.start) // 4)]
-            values[stripe, None] = [sum(each) for each in zip(*filter(None, terms), strict=True)]
-            circuit.summed(stripe)
-            job.unadded.remove(stripe)
-            job.used_marks += _mark(stripe, exchange.own_term(stripe))
-        for stripe, name, own in circuit.ships():
-            shipped = _weighted(exchange.own_term(stripe)) if own else values[stripe, None]
-            if name in exchange.peers and (peer := self._peer(name)):
-                given = self._name, job.tag, stripe, shipped
-                land = functools.partial(peer.exchanger._receive, *given)
-                self.sums.ship(name, Shipment(job, 4 * len(shipped), land))
-        if circuit.complete:
-            total = (each for n in range(len(exchange.duties)) for each in values[n, None])
+        for job in series.jobs.values():
+            self._collect(job)
+        done = 0
+        while (travelling := [*series.travelling()]) and travelling[-1].sink >= done:
+            for job in travelling:
+                self._add(job, series.exchange)
+            done = travelling[-1].sink + 1
+        for job in series.jobs.values():
+            self._ship(job, series.exchange)
+        if not (step := self._step):
+            return
+        if not step.summed and all(job.circuit.complete for job in step.jobs):
+            stripes = range(len(step.exchange.duties))
+            total = (each for job in step.jobs for n in stripes for each in job.values[n, None])
             payload = array.array("f", total).tobytes()
-            job.summed = Summed(payload, digest(payload))
+            step.summed = Summed(payload, digest(payload))
+        if step.told != (told := (step.summed is not None, step.checksum)):
+            step.told = told
             self._report()
 
     def _collect(self, job: _Job) -> None:
-        exchange, now = job.exchange, self._world.timeline.now
-        for sender in exchange.peers:
-            waiting = self._waiting.get((sender, exchange.plan.round), {})
-            for stripe in [stripe for stripe, held in waiting.items() if held[0] == job.tag]:
-                from_above = sender == exchange.duties[stripe].parent
-                job.values[stripe, None if from_above else sender] = waiting.pop(stripe)[1]
-                job.circuit.landed(stripe, sender)
-                job.moved_at[sender] = now
-        for stripe, sender, term in job.intake.take(exchange, self._stocks):
-            job.values[stripe, sender], job.moved_at[sender] = _weighted(term), now
-            job.used_marks += _mark(stripe, term)
+        for (sender, stripe), values in self._waiting.pop(job.tag, (0, {}))[1].items():
+            from_above = sender == job.exchange.duties[stripe].parent
+            job.values[stripe, None if from_above else sender] = values
             job.circuit.landed(stripe, sender)
+            self._moved_at[sender] = self._world.timeline.now
+
+    def _add(self, job: _Job, exchange: Exchange) -> None:
+        values, intake = job.values, job.intake
+        intake.take_own(exchange, self._dispatch)
+        for stripe, sender, term in intake.take(exchange, self._stocks):
+            values[stripe, sender] = _weighted(term)
+            self._moved_at[sender] = self._world.timeline.now
+            job.used_marks += _mark((job.slot, stripe), term)
+            job.circuit.landed(stripe, sender)
+        for stripe in job.circuit.sums(len(exchange.duties)) if intake.has_own else ():
+            duty, own = exchange.duties[stripe], intake.own_term(stripe)
+            terms = [values[stripe, name] for name in duty.feeders]
+            terms += [_weighted(own), [0.0] * ((duty.stop - duty.start) // 4)]
+            values[stripe, None] = [sum(each) for each in zip(*filter(None, terms), strict=True)]
+            job.circuit.summed(stripe)
+            job.unadded.remove(stripe)
+            job.used_marks += _mark((job.slot, stripe), own)
+
+    def _ship(self, job: _Job, exchange: Exchange) -> None:
+        for stripe, name, own in job.circuit.ships():
+            shipped = _weighted(job.intake.own_term(stripe)) if own else job.values[stripe, None]
+            if name in exchange.peers and (peer := self._peer(name)):
+                given = self._name, job.tag, stripe, shipped, exchange.plan.round
+                land = functools.partial(peer.exchanger._receive, *given)
+                self.sums.ship(name, Shipment(job, 4 * len(shipped), land, job.sink))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -18,6 +19,8 @@ class Shipment(NamedTuple):
     size_bytes: int
     land: Callable[[], None]
     """It is called in the receiver's process."""
+    sink: int = 0
+    """Those with lower numbers go first."""
 
 
 class Streams:
@@ -38,7 +41,7 @@ class Streams:
         return self._sending.get(to) is not None and not self._lane.stops
 
     def ship(self, to: str, shipment: Shipment) -> None:
-        self._queues[to].append(shipment)
+        bisect.insort(self._queues[to], shipment, key=lambda each: each.sink)
         if to not in self._sending:
             self._send(to)
 
@@ -61,7 +64,7 @@ class Streams:
                 self._sending[to] = None
                 self._lane.later(_RETRY_S, self._send, to)
                 return
-            label, size_bytes, land = queue.popleft()
+            label, size_bytes, land, _ = queue.popleft()
             if (delay_s := network.stream_s(self._name, to, size_bytes)) is not None:
                 peer.lane.later(delay_s, land)
                 self._sending[to] = label

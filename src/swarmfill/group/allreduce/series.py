@@ -1,0 +1,72 @@
+"""The sums that a member has open: one for each slot, which may be ahead of the log.
+
+Plans with the same roles, each for the slots after those of the last, form a series. A slot's sum
+belongs to the series and not to a step. So it goes on while earlier steps are decided and applied,
+and a step only gathers the totals of its slots. See journal/sums-ahead-of-the-log.md.
+
+Nothing is safe or unsafe here. The leader checks a step's total against its commits, however long
+ago its slots were summed.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable, Iterator
+from typing import Generic, Protocol, TypeVar
+
+from swarmfill.group.allreduce.stripes import Awaited, Circuit
+from swarmfill.group.exchange import Exchange
+
+_DEPTH = 5
+"""So many slots travel at once, or the step's if those are more. They cover the six hops, and
+further ones would only take the links from those that are needed first."""
+
+
+class Job(Protocol):
+    @property
+    def circuit(self) -> Circuit: ...
+
+
+J = TypeVar("J", bound=Job)
+
+
+class Series(Generic[J]):
+    def __init__(self, exchange: Exchange) -> None:
+        self.exchange = exchange
+        """The latest. Its step may have been decided."""
+        self.jobs: dict[int, J] = {}
+        """By slot, in order."""
+
+    def goes_on_in(self, exchange: Exchange) -> bool:
+        last, plan = self.exchange, exchange.plan
+        is_same = (last.run, last.me, last.plan.series) == (exchange.run, exchange.me, plan.series)
+        return is_same and plan.first_slot >= last.plan.first_slot
+
+    def follow(self, exchange: Exchange, begin: Callable[[int], J]) -> list[J]:
+        """Opens the sums that its plan allows. Returns those that are over."""
+        self.exchange, before = exchange, self.jobs
+        self.jobs = {n: before.pop(n, None) or begin(n) for n in exchange.plan.open_slots}
+        return [*before.values()]
+
+    @property
+    def is_lasting(self) -> bool:
+        """Some of its sums go on after their step. Otherwise the next can as well open anew."""
+        return self.exchange.plan.ahead > 0
+
+    @property
+    def due(self) -> list[J]:
+        """Those of the step."""
+        return [self.jobs[slot] for slot in self.exchange.plan.slots]
+
+    @property
+    def awaited(self) -> Awaited:
+        """For the step."""
+        each = [job.circuit.awaited for job in self.due]
+        terms = dict.fromkeys(name for awaited in each for name in awaited.terms)
+        totals = dict.fromkeys(name for awaited in each for name in awaited.totals)
+        return Awaited((*terms,), (*totals,))
+
+    def travelling(self) -> Iterator[J]:
+        """Those to add for, the most urgent first."""
+        unfinished = itertools.dropwhile(lambda job: job.circuit.complete, self.jobs.values())
+        return itertools.islice(unfinished, max(_DEPTH, len(self.exchange.plan.slots)))
