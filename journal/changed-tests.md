@@ -358,3 +358,7 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 | `test_networks`, in stripes | 3 of 3 | The simulator's strict test of [the same bug](bugs/joins-behind-nat-are-slow.md) still fails. |
 | `known/test_peer_joiners` | 10 of 10 | It has not failed since an earlier fix, but [its entry](bugs/slow-peer-is-not-measured-again.md) has no fix of its own. |
 | `known/test_states`, a joiner and later ones | Its one seed | That seed's story has changed, so the test no longer shows [the bug](bugs/joiner-waits-for-later-joiners.md). It needs a staged story. |
+
+## After 81623ec2
+
+`tests/torch/ranks/test_ring.py` counts six waits between ranks in a step, where it counted five. Its model has a frozen layer, and [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) adds one. The count is still exact. This change has had no second reader.

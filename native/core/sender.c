@@ -60,6 +60,7 @@ static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *
             double wait_s = handicap_s(fd);
             if (wait_s > 0) sleep_s(wait_s);
             pthread_mutex_lock(&threads->lock);
+            if (threads->stopping) break; /* That woke only those who were waiting. */
         }
         if (*active && (found = pop_turn(self, most, turn))) break;
         if (!*active && self->queued) pthread_cond_signal(&threads->work); /* Pass our turn on. */
