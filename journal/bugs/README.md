@@ -151,6 +151,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A refused twin's second start ended the sound worker](restarted-twin-ends-the-incumbent.md) | Fixed |
 | 4 | [A region that stops receiving can outlast a short overlap](deaf-region-is-found-in-waves.md) | Open |
 | 4 | [A request for a handover flooded a group that had no majority](pending-handover-floods-a-stopped-group.md) | Fixed |
+| 4 | [A sound member rested because it could not dial an owner behind another NAT](hidden-owner-keeps-its-stripes.md) | Fixed |
 | 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
