@@ -90,6 +90,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Fixed |
+| 3 | [A process can hang for good when it frees the sending end of a transfer](freed-outlet-can-hang.md) | Fixed |
 | 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
 | 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
