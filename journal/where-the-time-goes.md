@@ -170,9 +170,17 @@ The same model with 40 parts has syncs of 35.7 MB, which need 1.43 Gbit/s on ave
 Thirteen were in after 111 to 127 s, against about 50 for the packed state beside the updates, and one more after 155 s. Nothing explains that yet, though here the whole state changes every 16 s.
 The fourteen trained for 66% of the ten seconds in which the last came, and for 93% of the next twenty, with 4.5% computing in `commit`.
 
+## 160 poorer machines
+
+This run, at 81623ec2, was to show whether fewer new plans mend the 30 slow links. **They did not, though it is no fair comparison.** Plain TCP brought these machines 0.14 to 3.29 Gbit/s, with a median of 1.35, and their hosts withheld one core.
+All 159 joined a founder that was itself slow to start. They were members after 147, 171 and 219 s, of which the founder took the first 30, and over half waited for a place until 114 s.
+So the last were still coming in when the links slowed, and the overlap was already spent. Training was at 80% in the half minute before, and at **16.7%** in the minute after. The final states were not compared.
+
+Steps took 7 s, with up to six plans where there had been fourteen. **The lead changed five times in that minute,** mostly back and forth between two members of one region, and each change began the sum again. Why it moved was not traced.
+
 ## What stands in the way now
 
-- **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known.
+- **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums, and the lead moved again and again. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known.
 - **The first step after a cut takes 10 s,** which is most of the overlap.
 - **`commit` takes about 3% in a calm group.** It makes two passes over a part of a model that lies in host memory, which a GPU would do on the device. That alone misses the aim of 97%.
 - **A crowd of over 64 on a lone founder comes in two waves.** The second waits for 30 s with idle links, though the first holds parts that it could pass on.
