@@ -129,6 +129,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Two live workers with one certificate and one address broke each other's links](namesakes-at-one-address.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [Under two cuts between regions, a sound region was left out and nobody was named](two-cuts-leave-a-region-out-unnamed.md) | Fixed |
+| 3 | [While routes fail, a sound member can go on resting though a voter reaches it](cut-off-member-stays-resting.md) | Open |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
