@@ -107,7 +107,7 @@ def test_no_offer_comes_from_a_flipped_frozen_weight(lab):  # noqa: F811
     assert replica.synced(stale=True)["weight"].item() == 1
 
 
-def adapting(config, size, flips, wrap=None):
+def adapting(config, size, flips, wrap=None, from_step=5):
     """The adapter's gradient is zero unless the base has changed. Says how the worker ended."""
     keep_files_here()
     model = torch.nn.Linear(1, 8, bias=False)
@@ -122,7 +122,7 @@ def adapting(config, size, flips, wrap=None):
     flips &= dist.get_rank() == dist.get_world_size() - 1
     with contextlib.suppress(NotReproducible), worker:
         while worker.step < 40:
-            if flips and worker.step >= 5:
+            if flips and worker.step >= from_step:
                 flips, local(model.base.detach())[0, 0] = False, 2.0
             model.weight.grad = torch.zeros_like(model.weight)
             local(model.weight.grad).add_(local(model.base.detach()).sum())
@@ -138,3 +138,10 @@ def test_no_step_from_it_reaches_the_group(lab, ranks, wrap, end):  # noqa: F811
     sound = lab.start(1, adapting, lab.config("a"), 2, False)
     flipped = lab.start(ranks, adapting, lab.config("b", "a"), 2, True, wrap)
     assert (lab.results(sound), lab.results(flipped)) == ([True], [end] * ranks)
+
+
+@pytest.mark.xfail(reason="The first sums come too late.", strict=True, raises=AssertionError)
+def test_nor_does_one_from_a_flip_in_a_ranks_own_rows_before_its_first_commit(lab):  # noqa: F811
+    sound = lab.start(1, adapting, lab.config("a"), 2, False)
+    flipped = lab.start(2, adapting, lab.config("b", "a"), 2, True, "apart", 0)
+    assert (lab.results(sound), lab.results(flipped)) == ([True], ["stopped"] * 2)
