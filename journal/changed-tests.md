@@ -361,4 +361,5 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 
 ## After 81623ec2
 
-`tests/torch/ranks/test_ring.py` counts six waits between ranks in a step, where it counted five. Its model has a frozen layer, and [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) adds one. The count is still exact. This change has had no second reader.
+`tests/torch/ranks/test_ring.py` counts six waits between ranks in a step, where it counted five. Its model has a frozen layer, and [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) adds one. The count is still exact.
+The expected failure in `tests/known/test_stories.py` began to pass at its one moment, so it now plays three more, at which the bug remains. Neither change has had a second reader.
