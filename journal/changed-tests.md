@@ -362,4 +362,5 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 ## After 81623ec2
 
 `tests/torch/ranks/test_ring.py` counts six waits between ranks in a step, where it counted five. Its model has a frozen layer, and [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) adds one. The count is still exact.
-The expected failure in `tests/known/test_stories.py` began to pass at its one moment, so it now plays three more, at which the bug remains. Neither change has had a second reader.
+The expected failure in `tests/known/test_stories.py` began to pass at its one moment, so it now plays three more, at which the bug remains. `start_voters` in `tests/cli/handovers.py` now waits for three steps. A test had once killed two of its workers at step 1, and `recover` then rightly asked about the survivor, whose `apply` had never been compared. No assertion has changed.
+None of these changes has had a second reader.

@@ -88,6 +88,9 @@ def start_voters(site):
     for name in NAMES:
         site.logged(name, "trains with 3")
     eventually(lambda: site.members("c", "voter") == [True] * 3)
+    # `recover` asks about a lone survivor until a step that it has applied has been compared.
+    seated_at = site.status("c")["group"]["step"]
+    eventually(lambda: site.status("c")["group"]["step"] > seated_at + 2)
     return site.status("c")["group"]["run"]
 
 
