@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-RELEASE = "0.5.0"
+RELEASE = "0.6.0"
 """That of pyproject.toml. Reading the package's metadata would hold up a sidecar's loop."""
 
 
