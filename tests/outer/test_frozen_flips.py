@@ -8,6 +8,7 @@ import safetensors.torch
 import torch
 import torch.distributed as dist
 from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint
 from swarmfill.torch import StreamingDiLoCo
@@ -140,8 +141,49 @@ def test_no_step_from_it_reaches_the_group(lab, ranks, wrap, end):  # noqa: F811
     assert (lab.results(sound), lab.results(flipped)) == ([True], [end] * ranks)
 
 
-@pytest.mark.xfail(reason="The first sums come too late.", strict=True, raises=AssertionError)
 def test_nor_does_one_from_a_flip_in_a_ranks_own_rows_before_its_first_commit(lab):  # noqa: F811
     sound = lab.start(1, adapting, lab.config("a"), 2, False)
     flipped = lab.start(2, adapting, lab.config("b", "a"), 2, True, "apart", 0)
     assert (lab.results(sound), lab.results(flipped)) == ([True], ["stopped"] * 2)
+
+
+def flipped_on_the_way_in(config, wrap):
+    """The last rank's bit flips as soon as it has its rows. Says what the first commit did."""
+    keep_files_here()
+    model = torch.nn.Linear(1, 8, bias=False)
+    torch.nn.init.ones_(model.weight)
+    model.base = torch.nn.Parameter(torch.zeros(64, 64), requires_grad=False)
+    if wrap == "fsdp":
+        fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
+    wrapped = DistributedDataParallel(model) if wrap == "ddp" else model
+    due = [dist.get_rank() == dist.get_world_size() - 1]
+
+    def flip():
+        if due and due.pop():
+            local(model.base.detach())[0, 0] = 2.0
+
+    optimizer = torch.optim.SGD([model.weight], 0.1)
+    replica = StreamingDiLoCo(wrapped, optimizer, inner_steps=1, after_load=flip)
+    if wrap == "fsdp":  # As rows on a GPU are from the whole.
+        model.base._local_tensor.data = model.base._local_tensor.clone()
+    with replica.join(config) if config.neighbors else replica.found(config) as worker:
+        flip()
+        model.weight.grad = torch.zeros_like(model.weight)
+        local(model.weight.grad).add_(local(model.base.detach()).sum())
+        try:
+            worker.commit()
+        except NotReproducible as error:
+            return "stopped" if "Rank 1's rows of the frozen 'model.base'" in str(error) else error
+        return "repairs" if replica.state.seals.damaged or worker.statistics().reloads else "missed"
+
+
+@pytest.mark.parametrize("wrap", ["fsdp", "ddp"])
+def test_a_founders_first_commit_finds_a_flip_in_a_ranks_rows(lab, wrap):  # noqa: F811
+    assert lab.run(2, flipped_on_the_way_in, lab.config("a"), wrap) == ["stopped"] * 2
+
+
+@pytest.mark.parametrize(("wrap", "ends"), [(None, ["repairs"]), ("fsdp", ["stopped"] * 2)])
+def test_a_joiners_first_commit_finds_a_flip_from_inside_its_join(lab, wrap, ends):  # noqa: F811
+    sound = lab.start(1, adapting, lab.config("a"), 2, False)
+    flipped = lab.start(len(ends), flipped_on_the_way_in, lab.config("b", "a"), wrap)
+    assert (lab.results(flipped), lab.results(sound)) == (ends, [True])

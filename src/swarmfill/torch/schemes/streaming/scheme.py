@@ -374,7 +374,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
         thread, self._life, self._late = None, forks.Owner("synced weights"), {}
-        self._frozen_rows.begin()
         try:
             with super().training(), self._checking_copied():
                 thread, self._fell_short = self._sync_thread, False
@@ -411,7 +410,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         assert self._sync_thread
         self._sync_thread.await_repair()
-        self._frozen_rows.check(self._synced.seals)
+        if not self._outdated:  # If it is, this step is dropped, and the ranks get other rows.
+            self._frozen_rows.check(self._synced.seals)
         return super().commit(core, loss, weight)
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
@@ -531,7 +531,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def _take_load(self) -> None:
         self._recount()
         super()._take_load()
-        self._frozen_rows.loaded()
 
     def _place(self, step: int) -> Place:
         samples, first = self._reported
