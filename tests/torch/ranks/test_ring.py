@@ -7,8 +7,8 @@ from swarmfill.torch.schemes.local import spread
 from tests.torch.nodes import Job
 
 STEPS = 3 * ring.SLOTS
-WAITS = (5 + 1) * STEPS + 2 * STEPS // 4
-"""One of a step's is for the model's frozen layer, which every rank checks.
+WAITS = (5 + 1) * STEPS + 2 * STEPS // 4 + 1
+"""One of a step's is for the model's frozen layer, which every rank checks, twice in the first.
 Two more are at the end of each round, to see whether the training is still finite."""
 
 

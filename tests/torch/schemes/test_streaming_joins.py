@@ -73,7 +73,8 @@ def test_a_join_makes_no_member_hash_anything(configs, hashed):
 def test_nor_does_the_joiners_first_offer(configs, hashed):
     founder, joiner = Wide(), Wide(1)
     with Run() as run:
-        run.start(founder, founder.replica.found(configs[0]))
+        founder.step(first := founder.replica.found(configs[0]))  # That hashes its frozen weights.
+        run.start(founder, first)
         founded = len(hashed(founder))
         worker = run.join(joiner, configs[1])
         joiner.until(worker, counts("w1"))
