@@ -5,7 +5,7 @@ See journal/bugs/frozen-flip-reaches-offers.md and first-steps-frozen-flip-is-mi
 
 from __future__ import annotations
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import torch
 
@@ -41,7 +41,7 @@ class FrozenRows:
         """Any change is then known to the `seals`, before a step has been taken from it."""
         if not self._params or (found := self._sums()) == self._sound:
             return
-        due = self._sums_due() if self._sums_due else found
+        due: Sequence[Sequence[int | None]] = self._sums_due() if self._sums_due else found
         if not all(seals.verify([each]) for each in seals.exposed):  # A sync may come between.
             return
         for rank, pair in enumerate(zip(found, due, strict=True)):
