@@ -264,7 +264,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
-| 2 | [With several ranks on GPUs, a flip in frozen weights during a worker's first step is never found](first-steps-frozen-flip-is-missed.md) | Open |
+| 2 | [A flip in frozen weights before a worker's first commit was missed](first-steps-frozen-flip-is-missed.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
