@@ -361,6 +361,9 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 
 ## After 81623ec2
 
-`tests/torch/ranks/test_ring.py` counts six waits between ranks in a step, where it counted five. Its model has a frozen layer, and [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) adds one. The count is still exact.
-The expected failure in `tests/known/test_stories.py` began to pass at its one moment, so it now plays three more, at which the bug remains. `start_voters` in `tests/cli/handovers.py` now waits for three steps. A test had once killed two of its workers at step 1, and `recover` then rightly asked about the survivor, whose `apply` had never been compared. No assertion has changed.
-None of these changes has had a second reader.
+| test | change | verdict |
+| --- | --- | --- |
+| `torch/ranks/test_ring` | It counts six waits between ranks in a step, where it counted five, and one more in the first. | It holds, and the count is still exact. With [the check of frozen weights](bugs/frozen-flip-reaches-offers.md) taken out, the run has just the old 132 waits. |
+| `known/test_stories`, the first joiner from outside a NAT | The expected failure began to pass at its one moment, so it plays three more. | It is stricter, with the same limit of 1.4 s. The first moment has a gap of 1.3 s, and the others 4.2 to 4.4 s, so the bug is still there. |
+| `start_voters` in `cli/handovers` | It waits for three steps. A test had once killed two workers at step 1, and `recover` then asked about the survivor. | It holds. The manual has `recover` ask about a newcomer whose result no audit has compared, so that start was the test's fault. No assertion has changed. |
+| `test_streaming_joins`, the joiner's first offer | The founder commits once before its hashes are counted. | It holds. That commit now hashes the frozen weights with or without a joiner, and the bound on what the join makes it hash is the same. |
