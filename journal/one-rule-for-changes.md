@@ -56,7 +56,7 @@ Between two commits a program may assign any value, so for each flip there is an
 
 A standby that lacks the only trainer's new value stops with a rescue file. To have it pull again would overwrite the only copy that could show a flip, and to stop the trainer would let a newcomer end the run. The program can say which it is, with a block.
 
-## What a second tester found
+## What a second test found
 
 A model that had written none of this tried it on real workers. No release had these faults.
 

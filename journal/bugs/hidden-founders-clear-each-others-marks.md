@@ -1,6 +1,6 @@
 # Founders behind one NAT cleared each other's marks
 
-Subject: Group. Rank 5. Fixed.
+Subject: Group. Rank 4. Fixed.
 
 ## What happened
 

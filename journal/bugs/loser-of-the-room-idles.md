@@ -1,6 +1,6 @@
 # A whole pull that lost the donors' room idled for a step
 
-Subject: Views. Rank 5. Fixed.
+Subject: Views. Rank 4. Fixed.
 
 ## What happened
 

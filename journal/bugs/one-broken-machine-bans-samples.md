@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-**Found by.** An independent check of clients' records, by a model. It came with this round's fixes: 028297a passes.
+**Found by.** An independent check of clients' records, by a model. It came with later fixes: 028297a passes.
 
 **How it showed.** Under plain `DiLoCo`, a machine raised `OutOfMemoryError` on every batch and was restarted. After four crashes a batch was banned, though no sound worker had been given it.
 

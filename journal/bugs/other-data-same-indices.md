@@ -7,7 +7,7 @@ between sound workers whose augmentation or decoding does.
 
 A fix from the samples would refuse programs that work. Take a worker whose data set masks tokens with a generator that it seeds from its own name and the index, and one
 that was given other text. Each reads the same bytes every time, and other bytes than the run's, so even reading twice and comparing only
-integers does not tell them apart. The first works today, though a reviewer held that it bends the manual's rule of the same samples, so the proof is the one below. Only a name for the data, given by
+integers does not tell them apart. The first works today, though a model's review held that it bends the manual's rule of the same samples, so the proof is the one below. Only a name for the data, given by
 the program, could tell, and that is a new option which programs would have to use.
 
 **Tried, outside the product.** A digest of one batch, read through the loader with that batch's seed, was compared between processes of one program with one data set. Images that are resized

@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 1. Fixed.
 
-Found by an independent test of the adapter, by a model. This round's [guard](one-wrong-rate-ruins-streaming.md) caused it. In a part that
+Found by an independent test of the adapter, by a model. The new [guard](one-wrong-rate-ruins-streaming.md) caused it. In a part that
 most workers left alone, the usual offer was only the weight decay, so the one offer that held real work lost 97% of its effect.
 
 The wrong guess was that a part's offers are alike on sound workers. A worker is now held back only if most of its last round's offers were

@@ -5,7 +5,7 @@ Subject: Operators. Rank 1. Fixed.
 **Found by.** An independent test, by a model.
 
 **How it showed.** A worker was restored from its rescue file of step 50, and raised at step 54 with NaN in its weights.
-The file of step 50 was then gone. The same tester saw eight starts that crashed before the first checkpoint leave eight
+The file of step 50 was then gone. The same test saw eight starts that crashed before the first checkpoint leave eight
 files.
 
 **Cause.** Both came with [the file on a crash](last-worker-raises-without-a-rescue-file.md). Its series was thinned out

@@ -7,7 +7,7 @@ Subject: Connectors. Rank 2. Fixed.
 **How it showed.** `ConfigError` came for a `break` in the last epoch, for `next(iter(loader))` under Accelerate and
 Lightning, and for a scheduler that was stepped only during its warm-up.
 
-**Cause.** This round's refusals went by what the loop called, and not by whether the result would be wrong.
+**Cause.** The new refusals went by what the loop called, and not by whether the result would be wrong.
 
 **Fix.** A `break` in the last epoch ends the run. A batch that has only been looked at is given again. A scheduler may be
 left alone in a step that changes no rate. Three

@@ -1,7 +1,7 @@
-"""The programs whose checkpoints, each after four steps of the group, are in `data/`.
+"""The programs whose checkpoints, each after four steps of the group, are in `stored/torch/`.
 
 `NAME-1` was saved by commit 5155921, and `NAME-2` by 8fad8a0. So the defaults here must stay.
-Those in `data/028297a/` were saved by that commit, after five batches.
+Those in `stored/torch/028297a/` were saved by that commit, after five batches.
 """
 
 import torch
