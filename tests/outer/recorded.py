@@ -1,4 +1,4 @@
-"""The program whose checkpoints are in `stored/outer/`. Commit 3bb0b7c wrote them by running this file.
+"""The program of the checkpoints in `stored/outer/`. Commit 3bb0b7c ran this file to write them.
 
 Its arithmetic is exact, so that it goes on with the same bits on any machine.
 """
