@@ -170,7 +170,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
 | 4 | [Under two cuts between regions, one region's work did not count](two-cuts-leave-a-region-out.md) | Fixed |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
-| 5 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
+| 4 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
 
 ## States
 
@@ -1204,4 +1204,4 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Under `torchrun`, the manual's sync of a 7B model could not keep pace](sync-under-torchrun-is-too-slow.md) | Fixed |
 | 4 | [`doctor` waited 30 s for a donor that had died, and could blame the MTU](doctor-blames-the-path-for-a-dead-donor.md) | Fixed |
 | 4 | [`status --watch` froze for 3 s for each hidden member](watch-waits-for-hidden-members.md) | Fixed |
-| 5 | [A whole pull that lost the donors' room idled for a step](loser-of-the-room-idles.md) | Fixed |
+| 4 | [A whole pull that lost the donors' room idled for a step](loser-of-the-room-idles.md) | Fixed |
