@@ -22,7 +22,7 @@ def known(reason, strict=True):
 
 @known("It waits for parts that later joiners are to fetch.", strict=False)
 def test_a_joiner_is_not_slowed_by_those_that_come_after_it():
-    play(1500014832)
+    play(47007184)
 
 
 @known("The first failure may be a flipped bit, so it pulls in parts once more.")

@@ -460,3 +460,22 @@ def test_a_joiner_that_applies_an_update_to_reach_its_second_witness_seals_it():
     joiner.tell = ask_for_the_next_step
     run_briskly_until(world, lambda: joiner.verified_step is not None)
     assert joiner.step == asked_at[0] + 1 and joiner.life.check.is_sealed
+
+
+@pytest.mark.parametrize("was_outvoted", [False, True])
+def test_the_judge_counts_the_stop_of_a_last_trainer_that_put_a_bit_back(was_outvoted):
+    world = group("aaa")
+    if was_outvoted:
+        flip(world, "w0")
+    world.settle()
+    world.leave("w1"), world.leave("w2")
+    take_steps(world, 3)
+    run = world.checker.runs[view(world).run]
+    assert (world.workers["w0"] in run.named) == was_outvoted
+    said = listen(world)
+    flip(world, "w0")
+    run_briskly_until(world, lambda: said("fails"))
+    assert said("puts a flipped bit back") == ["w0"] and run.tied
+    assert [(each.what, each.is_told) for each in world.checker.truth.excuses] == [
+        ("w0 stops", True)
+    ]
