@@ -7,7 +7,7 @@ the promises and the manual, without sight of the source, the tests or that chec
 **Result.** It found three wrong answers and a way to lose a run. After their fixes, no state, update, sample or
 checkpoint was wrong in the runs below. It still reported gaps of over 3 s when two faults follow each other, and joins of over 2 s beside a paused donor.
 
-This entry ends at `124fef7`. `git show 0d356107:journal/independent-check.md` has each run's full tables, and
+This entry ends with [the runs at `124fef7` and `e7fb335`](#its-last-long-runs). `git show 0d356107:journal/independent-check.md` has each run's full tables, and
 [the main job under faults](the-main-job-under-faults.md) has later records.
 
 ## Choices
@@ -120,3 +120,60 @@ These weaknesses stood at `124fef7`:
 - `flat` names sidecars whose last samples fell while they served joins, and every run in stripes, whose shared buffers level off near 200 MB.
 - The supervisor's 1.5 s between a step and a kill suits seven voters. With three, two kills 1.2 s apart ended a run.
 - Python can discard the `SystemExit` of the client's SIGTERM handler inside a weak reference's callback, and the client's random bytes can become a NaN, which fails `older_restore`. Each happened once.
+
+## Its last long runs
+
+**No state, update, sample or checkpoint was wrong.** Promises 1 to 4 and 6 held in every run. Promise 5, and the judge's bounds on gaps, waits
+and growth, did not always. All machines were virtual, with 4 cores of an AMD EPYC, and the trainer was the check's client.
+
+### 2 GB on separate machines
+
+At `e7fb335`, with seed 10001: eight machines in four sites 30 to 80 ms apart, half of them tuned, each with two residents and a visitor.
+In 720 s they met 335 faults from the supervisors, five partitions, three losses of power, a paused machine and packet loss.
+Their traffic is tunnelled. Plain TCP brought a machine 2.9 to 5.0 Gbps from the other seven, which is 3.2 to 5.5 s for this state.
+
+| | count | median | p95 | worst |
+| --- | --- | --- | --- | --- |
+| joins on healthy links, some with a donor on the same machine | 55 | 2.75 s | 8.13 s | 12.22 s |
+| training lost to a join that met no fault | 3 | 1.63 s | | 1.85 s |
+| promotions | 27 | 0.08 s | 0.15 s | 1.09 s |
+| `worker.save`, and restoring its file | 45 | 8.4 s | 13.3 s | 17.4 s |
+| gaps between steps | 563 | 1.03 s | 2.78 s | 5.63 s |
+
+The judge compared 9,795 hashes of the whole state, across 76 reloads. No donor paused for over 97 ms. One slow machine set the pace of most steps.
+
+| broken | by |
+| --- | --- |
+| `5` | 41 of those joins took over 2 s, and two cost the group over 1 s. |
+| `gap` | 19 gaps. Most met a trainer that hung or saved, whose deadline is three of its own steps. |
+| `live` | One worker was unused for 30 s, of which its save took 17. |
+| `flat` | One trainer that was sampled in its repairs, and the threads of three sidecars, which went from 7 to at most 39. |
+
+### On one machine
+
+At `124fef7`, each job had a machine to itself for 420 s of faults. The links have no delay. Each lost its majority twice and was recovered.
+
+| job | seed | `--tuned` | faults | joins, promotions | reloads | joins on healthy links: count, median, worst | worst gap | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Rolls under a budget | 10201 | 0.5 | 226 | 82, 13 | 43 | 23, 0.91 s, 1.89 s | 3.06 s | `gap` once |
+| Rolls with no budget | 10202 | 1 | 239 | 70, 13 | 49 | 16, 0.83 s, 1.68 s | 3.62 s | `gap` once |
+| Each donor holds a share | 10203 | 0.5 | 210 | 68, 11 | 46 | 19, 0.60 s, 2.68 s | 3.09 s | `5`, `gap` and `live`, once each |
+| One step | 10204 | 0 | 224 | 80, 17 | 39 | 25, 0.47 s, 1.15 s | 2.71 s | none |
+| Sums in stripes | 10205 | 0.5 | 204 | 83, 12 | 66 | 16, 0.66 s, 2.99 s | 4.51 s | `5` by two joins, `gap` five times, `flat` |
+
+A sixth run (10206) had updates of 3 MB, and stable and undialable members. It broke only `live`: the supervisor killed two of its three voters within 1.2 s,
+and the group stopped and said so, as the manual has it.
+
+Of the 18 drills, all passed with parts (seed 10301), and 17 without (10302). In `older_restore`, the client's random bytes had become a NaN, so `pull`
+rightly exited with 4 where the drill expects 0. The judge caught 62 of 63 planted violations, in a record of `3bd3a14`. It missed the leak of memory.
+
+### What remains
+
+These broke promises. The README's [known issues](../README.md#known-issues) say which are still open.
+
+| label | when | what happens |
+| --- | --- | --- |
+| `5` | A worker that cannot be dialled joins a group that sums in stripes. | With no fault, 10 of 61 such joins cost the group 1.0 to 2.0 s. The median is 0.3 s. |
+| `gap` | A bit flips while a senior proven member's trainer hangs. | Steps stop with the cause `jury`, for 3 to 7 s, and once for 21 s in a group that had shrunk. |
+| `live` | Such a state is being repaired while another joiner is cut off and a donor hangs. | One repair took 31 s. Its cause was not traced. |
+| `flat` | Updates are summed in stripes, or a worker's role changes. | The judge's bound leaves out the updates' shared memory, which levels off near 200 MB. It also takes a new role's streams for growth. |
