@@ -38,6 +38,7 @@ from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, R
 from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
 from swarmfill.torch.schemes.local.frozen import Frozen
+from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
@@ -113,6 +114,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
         frozen = Frozen(weights, self._params, averaged_parameters, self.team)
+        self._frozen_rows = FrozenRows(weights, {*self._params, *frozen.live}, self.team)
         self._averaged = Averaged(
             weights, unsynced_buffers, frozen, self.team, lambda: self.state.notes
         )

@@ -31,6 +31,7 @@ from swarmfill.torch.memory import kept_from_children
 from swarmfill.torch.schemes import stages
 from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.local.averaged import Averaged
+from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
@@ -127,6 +128,7 @@ class LocalTraining(Scheme, Generic[S]):
     state: LocalState
     _inner: Inner
     _averaged: Averaged
+    _frozen_rows: FrozenRows
     _samples_per_step: int | None = None
 
     def __init__(
@@ -353,6 +355,8 @@ class LocalTraining(Scheme, Generic[S]):
             self._wrappers.check(self._model)
         assert self._sync_thread
         self._sync_thread.await_repair()
+        if not self._outdated:  # If it is, this step is dropped, and the ranks get other rows.
+            self._frozen_rows.check(self.state.seals)
         self._follow(core)
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:

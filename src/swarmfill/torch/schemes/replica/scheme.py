@@ -33,6 +33,7 @@ from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import stages
 from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.gradients import GradientWatch
+from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.live import mute_gradients
 from swarmfill.torch.schemes.padding import padding_in
 from swarmfill.torch.schemes.replica.compression import Dense
@@ -113,6 +114,8 @@ class Replica(Scheme):
         if team := self.team:
             team.step_whole(self._optimizers.values(), self._schedulers, self._scaler, extra or {})
             after_step, after_load = team.after_step(after_step), team.after_load(after_load)
+        # With `after_step`, every step gives the ranks all their rows anew.
+        self._frozen_rows = FrozenRows(self._weights, None, None if after_step else team)
         self._modes = Modes(self._weights.model, self._optimizers.values())
         self._modes.train()
         self._max_norms = MaxNorms(self._weights)
@@ -250,6 +253,7 @@ class Replica(Scheme):
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         self._require_unmarked()
+        self._frozen_rows.check()
         step = core.step
         contribution = self.contribution(loss, weight)
         self._skipped.clear()

@@ -50,12 +50,12 @@ from swarmfill.torch.schemes import padding
 from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import Averaged, Room
 from swarmfill.torch.schemes.local.frozen import Frozen
+from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
-from swarmfill.torch.schemes.streaming.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.torch.schemes.streaming.recut import Recut, trained_settings
 from swarmfill.torch.schemes.streaming.rule import Rule
@@ -406,13 +406,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             if has_any := bool(self._copied):
                 self._synced.check(self._copied.pop())
             return has_any
-
-    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
-        assert self._sync_thread
-        self._sync_thread.await_repair()
-        if not self._outdated:  # If it is, this step is dropped, and the ranks get other rows.
-            self._frozen_rows.check(self._synced.seals)
-        return super().commit(core, loss, weight)
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
