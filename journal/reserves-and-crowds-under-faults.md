@@ -22,7 +22,7 @@ Both need `editing(undo=True)` with several ranks whose rows lie in the state's 
 - Each rank entered the block by itself. If another wrote before rank 0 had entered, rank 0 took that for an undeclared edit and raised `NotReproducible`. That happened in two of the first seven runs. Entering and leaving are now calls that all ranks make, so rank 0's block encloses the others.
 - Plain DiLoCo did not hold its sync thread during the block, since it looked for the ranks' own Parameters in a state that has the whole ones. An evaluation that outlasted a sync then counted as damage.
 
-The last two tests of `tests/torch/test_editing.py` failed without these fixes. A `save` inside the block is rightly refused, but its message blames a flipped bit. That is unchanged.
+The last two tests of `tests/torch/test_editing.py` failed without these fixes. A `save` inside the block was rightly refused, but its message blamed a flipped bit. It now names the block.
 
 ## What was not tried
 

@@ -170,6 +170,19 @@ def test_frozen_rows_that_are_swapped_during_a_sync_are_seen(configs):
         assert capture.swapped() or capture.watch()()
 
 
+@each_scheme
+@pytest.mark.parametrize("undo", [True, False])
+def test_a_save_inside_the_block_is_refused_by_that_name(configs, tmp_path, scheme, undo):
+    tuned, path = Tuned(scheme), tmp_path / "saved"
+    with tuned.replica.found(configs[0]) as worker:
+        with worker.editing(undo):
+            tuned.frozen.data += 1
+            with pytest.raises(SwarmfillError, match=r"Cannot save.* in `editing`"):
+                worker.save(path)
+        tuned.train(worker, 2)
+        assert (frozen_in(worker.save(path)) == (1 if undo else 2)).all()
+
+
 def test_a_swap_that_outlasts_syncs_reaches_no_checkpoint_and_costs_nothing(configs, tmp_path):
     tuned, path = Tuned("streaming"), tmp_path / "pulled"
     with tuned.replica.found(configs[0]) as worker:

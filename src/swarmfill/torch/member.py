@@ -428,7 +428,15 @@ class Worker:
 
     def save(self, path: Path | str) -> Path | str:
         """Writes this worker's copy of the state as a checkpoint, and returns its path or URL."""
-        return self._training.save(self.core, path)
+        try:
+            return self._training.save(self.core, path)
+        except SwarmfillError:
+            if self._is_editing and (seals := self._training.state.seals) and seals.is_altered():
+                raise SwarmfillError(
+                    "Cannot save in `editing`, while frozen weights hold other values. Nothing "
+                    "was written. Save after the block."
+                ) from None
+            raise
 
     def statistics(self) -> Statistics:
         return self.core.statistics()
