@@ -262,6 +262,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
+| 2 | [Under `Replica` and plain DiLoCo, a flip in one rank's frozen rows was never found](ranks-frozen-rows-were-never-checked.md) | Fixed |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [A flip in frozen weights before a worker's first commit was missed](first-steps-frozen-flip-is-missed.md) | Fixed |
