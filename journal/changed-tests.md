@@ -367,3 +367,5 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 | `known/test_stories`, the first joiner from outside a NAT | The expected failure began to pass at its one moment, so it plays three more. | It is stricter, with the same limit of 1.4 s. The first moment has a gap of 1.3 s, and the others 4.2 to 4.4 s, so the bug is still there. |
 | `start_voters` in `cli/handovers` | It waits for three steps. A test had once killed two workers at step 1, and `recover` then asked about the survivor. | It holds. The manual has `recover` ask about a newcomer whose result no audit has compared, so that start was the test's fault. No assertion has changed. |
 | `test_streaming_joins`, the joiner's first offer | The founder commits once before its hashes are counted. | It holds. That commit now hashes the frozen weights with or without a joiner, and the bound on what the join makes it hash is the same. |
+| The simulator's judge, a last trainer's stop | It is counted as an excuse even if an earlier audit has named that worker. | It holds. That stop passed before too, uncounted. The run is now marked as tied, as for a worker that was never named, and a new test has both cases. |
+| `known/test_states`, a joiner and later ones | It has another seed. | It holds. The old seed's story had changed, and no longer showed the bug. |
