@@ -33,19 +33,20 @@ void lobby_unregister(End *end) {
     pthread_mutex_unlock(&lobby.lock);
 }
 
-static End *find_end(const uint8_t *identity) {
+static End *find_end(const uint8_t *identity, bool sends) {
     End *end = ends;
-    while (end && memcmp(end->key.identity, identity, IDENTITY_BYTES)) end = end->next;
+    while (end && (end->sends != sends || memcmp(end->key.identity, identity, IDENTITY_BYTES))) end = end->next;
     return end;
 }
 
-/* The key travels beside the stream's first flight, on the control link, and may be second. */
+/* The key travels beside the stream's first flight, on the control link, and may be second.
+   A stream that finds only the end that dialed it is turned away at once, so that it dials again. */
 static const Key *take_seat(Stream *stream, const uint8_t *identity) {
     Visitor *visitor = (Visitor *)stream;
     struct timespec deadline = deadline_in(KEY_WAIT_S);
     pthread_mutex_lock(&lobby.lock);
     End *end;
-    while (!(end = find_end(identity)) &&
+    while (!(end = find_end(identity, stream->sends)) && !find_end(identity, !stream->sends) &&
            !pthread_cond_timedwait(&lobby.changed, &lobby.lock, &deadline)) {}
     if (end) {
         pthread_mutex_lock(&end->threads.lock);
@@ -55,7 +56,6 @@ static const Key *take_seat(Stream *stream, const uint8_t *identity) {
             threads_add(&end->threads, &stream->sock);
             end->threads.count++;
             visitor->end = end;
-            stream->sends = end->sends;
             stream->read_bytes = end->sends ? NULL : &end->read_bytes;
         }
         pthread_mutex_unlock(&end->threads.lock);

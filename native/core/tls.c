@@ -36,17 +36,21 @@ static SSL_SESSION *session_for(SSL *ssl, const Key *key) {
     return NULL;
 }
 
+/* A sender that dials adds a byte to the key's identity. An address may lead back to the end that
+   dials it, which would otherwise accept itself, and take that for a stream to its peer. */
 static int offer_key(SSL *ssl, const EVP_MD *digest, const unsigned char **identity, size_t *size,
                      SSL_SESSION **session) {
     Stream *stream = SSL_get_app_data(ssl);
-    *identity = stream->key->identity;
-    *size = IDENTITY_BYTES;
+    static _Thread_local uint8_t marked[IDENTITY_BYTES + 1];
+    *identity = memcpy(marked, stream->key->identity, IDENTITY_BYTES);
+    *size = IDENTITY_BYTES + stream->sends;
     return (*session = session_for(ssl, stream->key)) != NULL;
 }
 
 static int look_up_key(SSL *ssl, const unsigned char *identity, size_t size, SSL_SESSION **session) {
     Stream *stream = SSL_get_app_data(ssl);
-    if (size != IDENTITY_BYTES || stream->key) return 0;
+    stream->sends = size == IDENTITY_BYTES;
+    if (size != IDENTITY_BYTES + (size_t)!stream->sends || stream->key) return 0;
     gate_leave();
     stream->key = stream->find_key(stream, identity);
     gate_enter();

@@ -139,3 +139,15 @@ def test_an_outlet_sends_no_alert_under_the_key_of_its_first_blocks(listener):
         wait_until(lambda: not outlet.counters()[0])
         theirs.shutdown(socket.SHUT_WR)
         assert peer.rest() == b""
+
+
+@pytest.mark.parametrize("kind", [_native.Inlet, _native.Outlet])
+def test_an_end_whose_dial_leads_back_to_itself_opens_no_stream(listener, kind):
+    """Containers on different machines often have one address. Only a stream that has failed is
+    dialled again."""
+    end = kind(os.urandom(_native.KEY_BYTES))
+    end.accept(2)
+    dial(end, listener, 1)
+    with accept(listener) as sock:
+        _native.accept_stream(os.dup(sock.fileno()))
+        wait_until(lambda: not end.counters()[0])
