@@ -102,6 +102,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
+| 3 | [A stream that led back to its own end counted as open](stream-reaches-its-own-end.md) | Fixed |
 | 3 | [A stream that only its sender saw end slows every step](half-open-stream-slows-every-step.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker behind NAT never finds a group whose members were all replaced while it was away](hidden-worker-knows-no-member.md) | Limit |
