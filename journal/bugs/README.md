@@ -130,7 +130,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Two live workers with one certificate and one address broke each other's links](namesakes-at-one-address.md) | Fixed |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
 | 3 | [Under two cuts between regions, a sound region was left out and nobody was named](two-cuts-leave-a-region-out-unnamed.md) | Fixed |
-| 3 | [While routes fail, a sound member can go on resting though a voter reaches it](cut-off-member-stays-resting.md) | Open |
+| 3 | [While routes failed, a sound member went on resting though a voter reached it](cut-off-member-stays-resting.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
@@ -830,6 +830,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Without a sampler, a rare sample was lost with its worker's round](outsized-round-lost-without-a-sampler.md) | Fixed |
+| 2 | [Without a sampler, a sound worker's work was dropped after the syncs had gone without it](old-work-is-dropped.md) | Fixed |
 | 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Closed |
 | 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
 | 2 | [`Lookahead`'s slow weights in float16 followed no sync or restore](slow-weights-in-float16-are-missed.md) | Fixed |
