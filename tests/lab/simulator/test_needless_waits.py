@@ -9,6 +9,7 @@ from tests.lab.simulator.staging import (
     at_rest,
     flip,
     flip_in_apply,
+    gaps_s,
     group,
     hosts,
     keeps_its_first_state,
@@ -130,3 +131,16 @@ def test_what_only_a_peer_that_was_given_up_holds_is_imported_at_once(monkeypatc
     monkeypatch.setattr(SwarmPlanner, "_is_late", lambda _, part, __: waits.append(part) or True)
     refill.finish([world.join(Host("new", "z"), ["spare"])])
     assert 2 not in waits
+
+
+def test_a_member_that_gave_up_a_copy_after_it_had_caught_up_is_not_waited_for():
+    world = group("aaa")
+    take_steps(world, 3)
+    at_rest(world)
+    sidecar, now, steps = world.workers["w2"].sidecar, view(world), len(world.checker.step_times)
+    world.pause("w2", 30, trainer_only=True)
+    sidecar.submit(events.Reloading())
+    sidecar.submit(events.Applied(now.step))
+    sidecar.submit(events.Stranded(now.run, now.step - 1))
+    take_steps(world, 1)
+    assert max(gaps_s(world, steps - 1)) < 1

@@ -453,7 +453,8 @@ class Node:
         """A member keeps its place, and anybody else follows nothing until its next pull."""
         context = self.context
         if context.member and stranded.run == context.run:
-            self._delivery = None
+            # A copy that had caught up before it was given up has ended the repair.
+            self._delivery, self._trainer.repairing = None, True
         elif context.member:
             return  # An operator has recovered the run from this very copy meanwhile.
         else:
