@@ -291,6 +291,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
 | 3 | [A joiner whose links could not keep up was sometimes refused only after 90 s or more](slow-links-are-refused-late.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
+| 3 | [A member that had put its old state back held up an audit for good](stranded-member-holds-up-a-tie.md) | Fixed |
 | 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
 | 3 | [A pair stopped when a bit flipped in each worker within one step](pair-with-two-flips-stops.md) | Fixed |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
