@@ -25,6 +25,7 @@ from swarmfill.data.watch import SourceWatch
 from swarmfill.group.link_times import DOWN, UP, LinkTimes
 from swarmfill.group.log.records import Member, Record
 from swarmfill.group.members.change_log import Departures
+from swarmfill.group.node.status import GroupStatus, MemberStatus, Traffic
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import overview as gathering
 from swarmfill.ops import wire
@@ -253,3 +254,20 @@ def test_members_ask_each_other_in_a_large_group_and_none_is_left_out(run, monke
         assert gather() == {"a", "b", "c", "timer"} and len(asked) == 2
         members[0] = replace(members[0], address=free_address())
         assert gather() == {"b", "c", "timer"}
+
+
+@pytest.mark.parametrize(("most_directly", "expected_s"), [(0, 1.0), (64, 2.0)])
+def test_a_large_group_waits_less_for_a_lagging_member(monkeypatch, most_directly, expected_s):
+    monkeypatch.setattr(gathering, "_DIRECTLY", most_directly)
+    patience = {}
+
+    async def unanswered(addresses, _credentials, _question, _kind, patience_s):
+        patience.update(dict.fromkeys(addresses, patience_s))
+        return {}, {}
+
+    monkeypatch.setattr(gathering, "ask_all", unanswered)
+    kinds = {"voter": (True, False), "lagging": (False, True), "sound": (False, False)}
+    members = tuple(MemberStatus(name, name, "", 0, *each) for name, each in kinds.items())
+    group = GroupStatus("voter", Traffic(), members=members)
+    asyncio.run(gathering.gather(SimpleNamespace(group=group), None))
+    assert (patience["voter"], patience["lagging"]) == (2.0, expected_s)

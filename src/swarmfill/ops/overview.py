@@ -111,7 +111,12 @@ async def gather(
     places |= {each.name: each.address for each in group.members if not each.undialable}
     teams = _teams(group.members) if len(places) > _DIRECTLY else []
     alone = places.keys() - {member.name for team in teams for member in team}
-    asking = [_ask([places[name] for name in alone], credentials, AskReports(), _REPORT_S)]
+    # A large group nearly always has a member that has just died, and has yet to be removed.
+    late = alone & {each.name for each in group.members if each.lagging and teams}
+    asking = [
+        _ask([places[name] for name in names], credentials, AskReports(), patience_s)
+        for names, patience_s in ((alone - late, _REPORT_S), (late, _FURTHER_S))
+    ]
     asking += (_ask_team(team, credentials) for team in teams)
     found: list[Report] = []
     errors: dict[str, SwarmfillError] = {}
