@@ -21,6 +21,8 @@ class Progress:
     retries: int
     peers: tuple[str, ...] = ()
     """The addresses of the joiners nearby, with which this one shares its pull."""
+    far_peers: tuple[str, ...] = ()
+    """Those of them that are in other regions."""
 
 
 @dataclass(frozen=True)

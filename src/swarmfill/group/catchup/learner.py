@@ -118,7 +118,7 @@ class Follower:
 
     def pulling(self, report: Pulling) -> None:
         self.pace.pulled_bytes = report.bytes_by_source
-        self.fetcher.sharers.replace(report.peers)
+        self.fetcher.sharers.replace(report.peers, report.far_peers)
         self.whole_bytes = min(self.whole_bytes, self._large_bytes)
 
     def finish_pull(self) -> None:

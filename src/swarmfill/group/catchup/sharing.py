@@ -2,7 +2,8 @@
 
 Every slice ranks them in one order. A learner asks the first that is ahead of itself, which answers
 as soon as it has the slice, and the first of all asks the members. So no requests form a circle,
-even while the learners know different peers. See journal/swarm.md.
+even while the learners know different peers. It asks those of its own region before the others, so
+a slice enters each region once. See journal/swarm.md and journal/lone-founder.md.
 """
 
 from __future__ import annotations
@@ -20,14 +21,16 @@ class Sharers:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.addresses: frozenset[str] = frozenset()
+        self._far: frozenset[str] = frozenset()
         self._ahead: dict[int, list[str]] = {}
         """By slice: the peers that come before this learner."""
         self._rests: dict[str, tuple[float, float]] = {}
         """Of each peer that has been late: until when it is not asked, and for how long that is."""
 
-    def replace(self, addresses: Iterable[str]) -> None:
-        if (new := frozenset(addresses) - {self._context.me.address}) != self.addresses:
-            self.addresses, self._ahead = new, {}
+    def replace(self, addresses: Iterable[str], far: Iterable[str] = ()) -> None:
+        new = frozenset(addresses) - {self._context.me.address}, frozenset(far)
+        if new != (self.addresses, self._far):
+            (self.addresses, self._far), self._ahead = new, {}
 
     def first(self, number: int, passed: Collection[str]) -> str | None:
         """Whom to ask for that slice of an update. None stands for the members."""
@@ -35,7 +38,7 @@ class Sharers:
             ranks = {each: priority(each, number) for each in self.addresses}
             own = priority(self._context.me.address, number)
             ahead = (each for each, rank in ranks.items() if rank > own)
-            self._ahead[number] = sorted(ahead, key=ranks.__getitem__, reverse=True)
+            self._ahead[number] = sorted(ahead, key=lambda each: (each in self._far, -ranks[each]))
         usable = (a for a in self._ahead[number] if a not in passed and self.is_usable(a))
         return next(usable, None)
 

@@ -224,7 +224,8 @@ class Pulls:
         return self._terms
 
     def _progressed(self, progress: Progress) -> None:
-        self._worker.tell(events.Pulling(dict(progress.bytes_by_source), progress.peers))
+        peers = progress.peers, progress.far_peers
+        self._worker.tell(events.Pulling(dict(progress.bytes_by_source), *peers))
         if behind := self._worker.behind:
             raise _FellBehind(behind)
 

@@ -158,7 +158,8 @@ class Fetching:
     def _progressed(self, progress: Progress) -> None:
         self._sidecar.require_alive()
         total = self._pulls.account.progressed(progress)
-        self._sidecar.tell(events.Pulling(dict(progress.bytes_by_source), progress.peers))
+        peers = progress.peers, progress.far_peers
+        self._sidecar.tell(events.Pulling(dict(progress.bytes_by_source), *peers))
         moved, self._wire_bytes = total.wire_bytes > self._wire_bytes, total.wire_bytes
         if behind := self._sidecar.make_room(wait=moved):
             raise _FellBehind(behind)
