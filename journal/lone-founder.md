@@ -1,0 +1,61 @@
+# A lone founder's link is shared by all its joiners
+
+## The problem
+
+[Two starts on separate machines](where-the-time-goes.md) were far from their limits. With syncs of 36 MB, fifteen joined a founder in 120 s, where their own links allow 50.
+And of 134 or 159 that came to a founder, over half waited 30 to 80 s for a seat.
+
+## What the records showed
+
+The machines' counters and each join's bytes by source point to one cause for both. **The founder's link was full, and mostly with copies.**
+
+| start | the founder sent, Gbit/s | copies of the state from it | what else it sent |
+| --- | --- | --- | --- |
+| 15 joiners, syncs of 36 MB | 3 to 5.3, from 36 s on | 2.2 | About four copies of each update, at 0.71 Gbit/s each. This is the rest of its bytes, and was not counted itself. |
+| the first 64 of 134, syncs of 14 MB | 5.5 for 25 s | 2.1 | |
+| the first 64 of 159, on poorer machines | about 3 for 75 s | 1.9 | |
+
+In the first, the joiners at times received 0.9 Gbit/s, of which the updates were 0.71, on links of 2. A learner holds its pull while its updates are late.
+
+A joiner shared with those that were no farther than the nearest member. That suits a group, whose members are many and whose regions' links are the narrow ones.
+But the founder's own region then took a whole copy for itself, and each other region took up to one more.
+
+The pieces of an update also went in a star. The first in a piece's order sent it to every peer, and the order is the same for each update. So a few joiners sent several copies of the whole, and most pieces crossed between regions once for each joiner.
+
+## The design
+
+- **If the run has only one member and that has over four joiners, every joiner that can be reached is near.** The donor's answer says both. A lone joiner thus does not prefer a far standby to the founder. That holds until the pull ends, so no draft is dropped when the first joiner becomes a member.
+- **A learner asks its own region first.** Only the region's first in a piece's order asks a far peer. Requests still go only up that order.
+
+The state's parts now come into the founder's region from far peers too, as they already did in the other regions.
+
+## Each change's gain
+
+In the simulator, 15 joiners in four regions pulled 40 parts while updates of 36 MB came in 16 pieces. Each row is one seed for each of three sets of links. Its shards and updates do not compete for a link, so the times are a poor guide.
+
+| | copies of an update: from the founder | ... from the busiest joiner | ... between regions | copies of the state from the founder | median join, s |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.7 to 1.8 | 2.4 to 2.8 | 8.6 to 9.2 | 1.5 | 12.9, 12.5, 15.8 |
+| all are near | 1.0 | 2.5 | 12 | 1.3 to 1.4 | 10.9, 10.8, 11.3 |
+| own region first | 1.7 | 1.6 to 1.7 | 3.0 to 3.3 | 1.5 | 12.8, 12.8, 17.6 |
+| **both** | 1.0 | 1.8 to 1.9 | 3.7 to 3.8 | 1.3 to 1.5 | 11.5, 10.5, 11.0 |
+
+REAL
+
+## What failed
+
+**More seats.** These are 36 simulated joiners and 16 seats, which stand for 144 and 64. Each row is one run.
+
+| | first; median; last join, s | copies of the state from the founder | ... of an update |
+| --- | --- | --- | --- |
+| before | 15.0; 20.3; 25.3 | 1.9 | 1.8 |
+| **now,** still in two waves | 10.3; 19.9; 20.0 | 1.5 | 1.0 |
+| a seat for all, and 16 peers each | 38.0; 41.9; 42.0 | 6.3 | 2.4 |
+| a seat for all, and all are peers | 19.9; 21.2; 21.3 | 1.9 | 1.0 |
+
+A joiner imports whatever none of its own peers has claimed, so seats beyond the size of a swarm multiply the founder's load. One large swarm gained nothing either. The likely cause is that the founder then sends nearly all parts at once, and none can be passed on until it is whole.
+So the two waves stay, and [have an entry](bugs/crowd-on-a-founder-comes-in-waves.md).
+
+**More patience with a late peer.** With 4 s in place of 1, on the uneven links, a third as many peers were passed over and the founder sent 1.0 copies. But the joiners held 76% after 35 s, against 81%.
+
+**A wrong guess** was that the second wave's idle links were the larger loss. On the poorer machines the first wave took 80 s, and the second about 35.
