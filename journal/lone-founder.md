@@ -25,7 +25,7 @@ The pieces of an update also went in a star. The first in a piece's order sent i
 ## The design
 
 - **If the run has only one member and that has over four joiners, every joiner that can be reached is near.** The donor's answer says both. A lone joiner thus does not prefer a far standby to the founder. That holds until the pull ends, so no draft is dropped when the first joiner becomes a member.
-- **A learner asks its own region first.** Only the region's first in a piece's order asks a far peer. Requests still go only up that order.
+- **A learner with over 16 peers asks its own region first.** Only the region's first in a piece's order asks a far peer. Requests still go only up that order.
 
 The state's parts now come into the founder's region from far peers too, as they already did in the other regions.
 
@@ -38,13 +38,33 @@ In the simulator, 15 joiners in four regions pulled 40 parts while updates of 36
 | before | 1.7 to 1.8 | 2.4 to 2.8 | 8.6 to 9.2 | 1.5 | 12.9, 12.5, 15.8 |
 | all are near | 1.0 | 2.5 | 12 | 1.3 to 1.4 | 10.9, 10.8, 11.3 |
 | own region first | 1.7 | 1.6 to 1.7 | 3.0 to 3.3 | 1.5 | 12.8, 12.8, 17.6 |
-| **both** | 1.0 | 1.8 to 1.9 | 3.7 to 3.8 | 1.3 to 1.5 | 11.5, 10.5, 11.0 |
+| both | 1.0 | 1.8 to 1.9 | 3.7 to 3.8 | 1.3 to 1.5 | 11.5, 10.5, 11.0 |
 
-REAL
+The lab played that start on real processes, at a tenth of its rates, with 200 MB of state, 32 pieces and clocks slowed to a fifth. The founder had 400 Mbit/s, and the updates needed 71.
+The joiners had 170 to 300 on the *even* links, and on the *uneven* ones three had only 90 to 120, as on the machines. Runs were ended after 35 s. Each figure is one run, on cores that others used too.
+
+| | copies of an update from the founder | even: median; last join, s | uneven: median, s |
+| --- | --- | --- | --- |
+| before | 3.4 to 4.7 | Nobody had joined, in two runs. They held 88% and 97%. | Nobody had joined. They held 73%. |
+| **all are near** | 1.1 to 1.5 | 19.7; 23.6 | 23.2, and one was not in |
+| ... and own region first | 1.0 to 1.7 | 21.2; 30.2, and 22.7; 26.7 | 31.0 with three not in, and over 35 |
+
+So among 15 the second hop is a loss. Each hop waits in a queue that the pulls fill, and a peer that only waits for a slow one is passed over too. It is kept for larger swarms, for which the simulator counted these copies of an update.
+
+| 48 joiners, one run | from the founder | from the busiest joiner | between regions | first; last join, s |
+| --- | --- | --- | --- | --- |
+| before | 1.95 | 3.8 | 29.9 | 27.3; 29.6 |
+| all are near | 1.16 | 3.6 | 38.2 | 28.7; 30.0 |
+| **... and own region first** | 1.02 | 2.8 | 3.7 | 24.7; 28.2 |
+
+There the founder sent 2.5 to 2.6 copies of the state in all three. These joiners outnumber the 40 parts, and why they import so much was not traced.
+
+**The limit is not reached.** The even links allow 9 to 12 s, if a joiner's uplink is as free as its downlink. But each joiner passes on an equal share of every update, whatever its link, so slow ones still make all the others hold their pulls.
+None of this has been timed on separate machines, nor with over 16 peers on real processes.
 
 ## What failed
 
-**More seats.** These are 36 simulated joiners and 16 seats, which stand for 144 and 64. Each row is one run.
+**More seats.** These are 36 simulated joiners and 16 seats, which stand for 144 and 64. Each row is one run, and all but the first asked their own region first.
 
 | | first; median; last join, s | copies of the state from the founder | ... of an update |
 | --- | --- | --- | --- |

@@ -167,7 +167,7 @@ The runs on 40 machines had medians of 1.1 to 1.3, and show the same slack. Of t
 ## Syncs of the real size
 
 The same model with 40 parts has syncs of 35.7 MB, which need 1.43 Gbit/s on average. At c44a6852, fifteen joined a founder on machines with 0.9 to 3.0 Gbit/s, and a median of 2.0. The run was ended too soon to say much, and its final states were not compared.
-Thirteen were in after 111 to 127 s, against about 50 for the packed state beside the updates, and one more after 155 s. Nothing explains that yet, though here the whole state changes every 16 s.
+Thirteen were in after 111 to 127 s, against about 50 for the packed state beside the updates, and one more after 155 s. [The founder's link was full of copies of the updates](lone-founder.md).
 The fourteen trained for 66% of the ten seconds in which the last came, and for 93% of the next twenty, with 4.5% computing in `commit`.
 
 ## 160 poorer machines
@@ -183,4 +183,4 @@ Steps took 7 s, with up to six plans where there had been fourteen. **The lead c
 - **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums, and the lead moved again and again. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known.
 - **The first step after a cut takes 10 s,** which is most of the overlap.
 - **`commit` takes about 3% in a calm group.** It makes two passes over a part of a model that lies in host memory, which a GPU would do on the device. That alone misses the aim of 97%.
-- **A crowd of over 64 on a lone founder comes in two waves.** The second waits for 30 s with idle links, though the first holds parts that it could pass on.
+- **A crowd of over 64 on a lone founder comes in two waves.** The second waits for 30 s with idle links, though the first holds parts that it could pass on. [More seats do not mend that](lone-founder.md#what-failed).

@@ -9,7 +9,7 @@ So a start takes about two pulls' time, where the links allow one. It does not h
 
 **Cause.** A joiner needs a seat at a member for its description and its first view, although the first wave could give it every part.
 
-**Tried.** [The first wave is now shorter](../lone-founder.md). More seats made the simulated start twice as slow, and one larger swarm gained nothing.
+**Tried.** [The founder now sends fewer copies](../lone-founder.md), which took a tenth to a third off the simulated first wave. More seats made the simulated start twice as slow, and one larger swarm gained nothing.
 A fix needs joiners that never import, and that come last in the order of every update's pieces. That was not built.
 
 **Test.** `tests/known/test_joins.py::test_a_joiner_beyond_the_founders_seats_pulls_from_those_that_have_one`.

@@ -6,6 +6,6 @@ Subject: Views. Rank 4. Fixed.
 
 **Cause.** Joiners shared only with those that were no farther than the founder. Its link filled with copies of the updates, and the pulls were held back for them.
 
-**Fix.** All of a lone founder's joiners share with each other, and each asks its own region first. [The journal](../lone-founder.md) has the figures.
+**Fix.** All of a crowd on a lone founder share with each other. In the lab that about halves the time, which is still twice the links' limit. [The journal](../lone-founder.md) has the figures.
 
 **Test.** `tests/lab/simulator/test_lone_founder.py`.

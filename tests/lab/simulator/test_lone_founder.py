@@ -18,6 +18,7 @@ def copies():
     """How often each update went from one host to another, while two in each region pulled."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
+        patch.setattr("swarmfill.group.catchup.sharing._STAR_PEERS", 4)
         for name in ("_LEAST_BYTES", "_LEAST_PIECE_BYTES", "_PIECE_BYTES"):
             patch.setattr(fetcher, name, 1)
         world = group("a", claim="exact", part_bytes=PARTS[:16], transfer_s=8.0, hash_s=4.0)

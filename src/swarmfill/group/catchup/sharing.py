@@ -2,8 +2,7 @@
 
 Every slice ranks them in one order. A learner asks the first that is ahead of itself, which answers
 as soon as it has the slice, and the first of all asks the members. So no requests form a circle,
-even while the learners know different peers. It asks those of its own region before the others, so
-a slice enters each region once. See journal/swarm.md and journal/lone-founder.md.
+even while the learners know different peers. See journal/swarm.md.
 """
 
 from __future__ import annotations
@@ -15,6 +14,9 @@ from swarmfill.bulk.rendezvous import priority
 from swarmfill.group.context import Context
 
 _FIRST_REST_S, _LONGEST_REST_S = 2.0, 600.0
+_STAR_PEERS = 16
+"""With more peers a learner asks its own region first, so that a slice enters each region once.
+With fewer, that further hop costs more than it saves. See journal/lone-founder.md."""
 
 
 class Sharers:
@@ -38,7 +40,8 @@ class Sharers:
             ranks = {each: priority(each, number) for each in self.addresses}
             own = priority(self._context.me.address, number)
             ahead = (each for each, rank in ranks.items() if rank > own)
-            self._ahead[number] = sorted(ahead, key=lambda each: (each in self._far, -ranks[each]))
+            far = self._far if len(self.addresses) > _STAR_PEERS else ()
+            self._ahead[number] = sorted(ahead, key=lambda each: (each in far, -ranks[each]))
         usable = (a for a in self._ahead[number] if a not in passed and self.is_usable(a))
         return next(usable, None)
 
