@@ -1171,6 +1171,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
+| 4 | [A crowd of over 64 on a lone founder comes in two waves](crowd-on-a-founder-comes-in-waves.md) | Open |
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
 | 4 | [A join from far donors is 20 to 110 ms slower than at 3bb0b7c](far-joins-became-slower.md) | Open |
@@ -1180,6 +1181,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
 | 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Limit |
+| 4 | [A lone founder sent its state and each update once for each region](founder-sends-each-update-to-each-region.md) | Fixed |
 | 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
 | 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
