@@ -123,7 +123,9 @@ Two runs of the 500 earlier that day had nine in ten in after 20.3 s, and the la
 | `lost-region`, twice | 5.1, 5.0 | 0.89, 0.94 | 4.0, 4.2 |
 
 All joined, and no promise was broken. `lost-region` was a tenth slower than in the tables above, and its imports and waste together rose from about 1.7 states to 2.0 and 2.6.
-It had no control in this benchmark, so it is not known whether the host or a change since then did that. `staggered` has no figure, since `crowds.py` fails on a scenario in which no joins begin together.
+It had no control in that benchmark. In a later one b76a68b9 and 11b5ad0a alternated, and their last joins took 6.4, 9.5 and 8.7 s against 9.9, 8.1 and 9.0, for 5.5 to 6.1 core-seconds a join against 5.3 to 6.2.
+That shows no regression, but its host withheld a fifth of the time or more in all runs but the first, so it cannot rule out a tenth. Both versions imported or wasted 4 to 8 states there.
+So a crowd that lacks cores also misses the aim for crossings by far, probably because late peers' claims are taken over. On eleven cores that others used too, nobody had joined after 17 s.
 
 ## On separate machines
 

@@ -83,6 +83,7 @@ Four starved hosts were last in most steps of the second run, whose small sums w
 A silent member costs 0.7 s, and loading the command about 0.5.
 In the third run the two slowest, of 2.9 and 3.2 s, each lacked a report, and the two that had all took 1.5 and 2.2 s. A member that has died shows as lagging, and such a member was asked directly, with 2 s of patience.
 In a group of over 64 it now gets 1 s. That should take a second off those cases, and has not been timed on 1,000 workers.
+Among 110 on one machine it takes 0.8 to 1.0 s, of which 0.5 is the command's start. That imports the whole package, NumPy included, and was left alone.
 The limit is about 1.4 s: the command's start, and three questions in a row, of which two cross the regions with a handshake.
 
 ## What stands in the way

@@ -8,9 +8,11 @@ import pytest
 import swarmfill
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.target import Target
 from swarmfill.state.tree import Tree
 from tests.lab.simulator.staging import group as simulated_group
 from tests.lab.simulator.staging import tight_group
+from tests.lab.simulator.swarms import Refill
 from tests.worker.groups import group as group
 
 
@@ -59,3 +61,16 @@ def test_a_joiner_beyond_the_founders_seats_pulls_from_those_that_have_one(monke
     world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")
     times_s = sorted(each.join_s for each in joiners)
     assert times_s[-1] < 1.3 * times_s[0]
+
+
+@known("A joiner drops the orders that it gave alone as soon as it has any peer.")
+def test_a_far_standby_costs_a_lone_joiner_none_of_its_first_flight(monkeypatch):
+    refill = Refill(monkeypatch, 0, on_events=True)
+    world = refill.world
+    world.network.uplinks.clear()
+    standby = world.join(Host("spare", "y"), refill.members, standby=True)
+    world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
+    world.timeline.run(1)
+    monkeypatch.setattr(Target, "guess", lambda self, whole: self._cut.shape)
+    refill.finish([joiner := world.join(Host("new", "z"), refill.members)])
+    assert joiner.pulls.pulled.wasted_bytes < 0.02 * world.job.state_bytes
