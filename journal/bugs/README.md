@@ -1182,6 +1182,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Limit |
 | 4 | [A lone founder sent its state and each update once for each region](founder-sends-each-update-to-each-region.md) | Fixed |
+| 4 | [A lone joiner throws its first flight away when it meets a standby or an earlier joiner](first-flight-is-dropped-for-a-finished-peer.md) | Open |
 | 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
 | 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
