@@ -83,7 +83,9 @@ def run(config: swarmfill.Config, options: argparse.Namespace, record: Record) -
 
     record("call", region=config.region, step_s=options.step_s)
     sampler = swarmfill.Sampler(SAMPLES, 8)
-    scheme = StreamingDiLoCo(model, optimizer, inner_steps=options.inner_steps, sampler=sampler)
+    scheme = StreamingDiLoCo(
+        model, optimizer, inner_steps=options.inner_steps, overlap=options.overlap, sampler=sampler
+    )
     record_syncs(scheme, record)
     if not config.neighbors:
         noise.fill(model, 0.02)

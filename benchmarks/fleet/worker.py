@@ -33,6 +33,7 @@ def main() -> None:
     add("--stop-file", type=Path, required=True, help="once it exists, it names the last step")
     add("--billions", type=float, default=0.85, help="of parameters")
     add("--inner-steps", type=int, default=100, help="in a round, and so the number of parts")
+    add("--overlap", type=int, help="for a smaller model with fewer parts of the same size")
     add("--step-s", type=float, default=0.4)
     add("--interface", default="eth0", help="the one whose traffic is counted")
     add("--debug", action="store_true", help="log the details too")
