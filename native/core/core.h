@@ -197,7 +197,7 @@ bool stream_write(struct Stream *stream, const void *data, size_t size);
 
 /* tls.c: TLS 1.3's handshake, on an external pre-shared key. */
 typedef struct { uint8_t identity[IDENTITY_BYTES], secret[KEY_BYTES]; } Key;
-typedef struct { uint64_t delivered_bytes, resent_bytes; uint32_t rtt_us, least_rtt_us; bool flying, recent; } Path;
+typedef struct { uint64_t delivered_bytes, acknowledged_bytes, resent_bytes; uint32_t rtt_us, least_rtt_us; bool flying, recent; } Path;
 typedef struct Stream {
     Socket sock;
     SSL *ssl; /* Until the handshake has ended. */

@@ -146,7 +146,9 @@ static PyObject *outlet_path(Outlet *self, PyObject *unused) {
     for (Socket *sock = self->end.threads.sockets; sock; sock = sock->next) {
         const Stream *stream = (const Stream *)sock;
         Path path = stream->flushing ? stream->path : read_path(sock->fd);
-        delivered += path.delivered_bytes, resent += path.resent_bytes;
+        /* Sums go block by block. With large packets a block's short last one would count as a full one. */
+        delivered += self->end.urgent ? path.acknowledged_bytes : path.delivered_bytes;
+        resent += path.resent_bytes;
         least_us = LESSER(least_us, path.least_rtt_us);
         if (path.flying || path.recent) rtt_sum_us[path.flying] += path.rtt_us, busy[path.flying]++;
     }

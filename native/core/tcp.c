@@ -19,8 +19,8 @@ struct tcp_info read_tcp(int fd) {
 
 Path read_path(int fd) {
     struct tcp_info info = read_tcp(fd);
-    return (Path){(uint64_t)info.tcpi_delivered * info.tcpi_snd_mss, info.tcpi_bytes_retrans, info.tcpi_rtt,
-                  info.tcpi_min_rtt, info.tcpi_unacked, info.tcpi_last_data_sent < 200};
+    return (Path){(uint64_t)info.tcpi_delivered * info.tcpi_snd_mss, info.tcpi_bytes_acked, info.tcpi_bytes_retrans,
+                  info.tcpi_rtt, info.tcpi_min_rtt, info.tcpi_unacked, info.tcpi_last_data_sent < 200};
 }
 
 /* Linux halves the window for each timeout without traffic, unless BBR is in charge. */
