@@ -65,6 +65,8 @@ class Exchange(NamedTuple):
     """The view's. The deposits' weights have yet to be lifted."""
     is_awaiting: bool = False
     """Its trainer has yet to commit."""
+    tight: frozenset[str] = frozenset()
+    """Those that own nothing, and whose links have little room. See journal/full-links.md."""
 
     def is_same_sum(self, other: Exchange) -> bool:
         return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)

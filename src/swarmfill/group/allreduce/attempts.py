@@ -23,6 +23,7 @@ from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deferred
 from swarmfill.group.exchange import Exchange, is_kept
 from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log.records import View
 from swarmfill.group.messages import StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
@@ -32,6 +33,9 @@ _PATIENCE = 3
 everybody behind one late owner would overload the trees."""
 
 _BRISK_S = 0.3
+
+_ROOMY = 3
+"""Times the needed rate."""
 
 
 class Headway(NamedTuple):
@@ -223,6 +227,7 @@ class Attempts:
             frozenset(view.members if me.name in renewed else renewed),
             view.lift,
             self._awaits_gradient,
+            frozenset(_tight(view, plan, {me.name, *peers} - owners)),
         )
 
     def advanced(self, exchange: Exchange, headway: Headway) -> None:
@@ -247,6 +252,12 @@ class Attempts:
 
     def _is_newer(self, plan: StripePlan) -> bool:
         return plan.round == self._round and (not self.plan or plan.attempt > self.plan.attempt)
+
+
+def _tight(view: View, plan: StripePlan, names: set[str]) -> list[str]:
+    rates = plan.rates_by_name(view.slots) if names and plan.needed_rate else {}
+    named = view.slow_links if plan.needed_rate else {}
+    return [n for n in names if n in named or rates.get(n, math.inf) < _ROOMY * plan.needed_rate]
 
 
 def _period_s(plan: StripePlan) -> float:

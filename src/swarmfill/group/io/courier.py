@@ -39,7 +39,7 @@ class Courier:
         self._dispatch: Dispatch | None = None
         self._routes: dict[Member, _Route] = {}
         self._departures = Departures()
-        self._needed_rate, self._is_paced = 0.0, False
+        self._needed_rate, self._is_tight = 0.0, False
 
     @property
     def outbound(self) -> dict[str, Outbound]:
@@ -72,11 +72,11 @@ class Courier:
         }
         return self._send() if len(self._routes) < count else 0
 
-    def pace(self, is_link_full: bool) -> None:
-        self._is_paced = is_link_full and not (self._dispatch and self._dispatch.routes.is_owner)
+    def limit(self, is_link_tight: bool) -> None:
+        self._is_tight = is_link_tight and not (self._dispatch and self._dispatch.routes.is_owner)
         for route in self._routes.values():
             if route.edge:
-                route.outbound.most_rate = route.edge.most_rate(self._needed_rate, self._is_paced)
+                route.outbound.limit(route.edge, self._needed_rate, self._is_tight)
 
     def shipped(self) -> list[Shipped]:
         """The deposits that have left since the last call."""
@@ -138,7 +138,7 @@ class Courier:
             outbound.recall(but=kept)
         payloads = {each.ticket: memoryview(each.payload) for each in dispatch.deposits}
         if crates and route.edge:
-            outbound.most_rate = route.edge.most_rate(self._needed_rate, self._is_paced)
+            outbound.limit(route.edge, self._needed_rate, self._is_tight)
             outbound.begin(route.edge.stream_count(self._needed_rate))
             outbound.pad()
         for crate in crates:

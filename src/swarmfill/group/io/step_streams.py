@@ -46,8 +46,9 @@ _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
 _FAR_S = 0.08
 _BURST, _HOP_S = 6, 0.03
 """Far streams may send at so many times the needed rate, or one stripe in this time."""
-_FULL_LINK_PACE = 1.5
-"""Times the needed rate. It leaves room to catch up, and 2.5 overflows the queue again."""
+_TIGHT_RATE, _QUEUE_S = 2, 0.01
+"""A tight link has in flight what so many times the needed rate brings in two round trips and this
+time. That keeps it busy, and its queue short enough to drop no heartbeat."""
 Span = tuple[_native.Memory, int, int]
 
 
@@ -64,15 +65,11 @@ class Edge(NamedTuple):
         size_bytes, rtt_s = round(self.share * self.update_bytes), _FAR_S * self.is_far
         return stream_count(size_bytes, self.update_bytes, rtt_s, needed_rate)
 
-    def most_rate(self, needed_rate: float, is_paced: bool) -> float:
+    def most_rate(self, needed_rate: float) -> float:
         """For its streams together, or 0 for no limit.
 
         Far streams that are never full stay in BBR's startup, and would send each sum as one burst.
-        A full link is paced only while its member owns nothing, since an owner's share is dealt by
-        the rate that its link shows.
         """
-        if is_paced:
-            return _FULL_LINK_PACE * needed_rate * self.share
         if not (needed_rate and self.is_far and self.share):
             return 0.0
         return max(_BURST * needed_rate * self.share, self.stripe_bytes / _HOP_S)
@@ -90,7 +87,8 @@ class Outbound:
             self._accept()
         self.sink = 0
         """The number under which the receiver expects the present sum or payload."""
-        self.most_rate = 0.0
+        self.most_rate = self.tight_rate = 0.0
+        """The second is what this edge needs, if the link at either end has little more."""
         self.used_at = self._dialed_at = time.monotonic()
         self._serials, self._unsent = itertools.count(), dict[int, tuple[int, int]]()
         """The sink and the size of each shipment."""
@@ -99,6 +97,11 @@ class Outbound:
         self._arrived_bytes, self._still_s, self._looked_at = 0, 0.0, self.used_at
         self._doubted_at_bytes = 0
         self.look()
+
+    def limit(self, edge: Edge, needed_rate: float, is_tight: bool) -> None:
+        """It takes effect at the next `look`."""
+        self.most_rate = edge.most_rate(needed_rate)
+        self.tight_rate = is_tight * needed_rate * edge.share
 
     def doubt(self) -> None:
         """The network has lost another connection to the receiver, and so perhaps these."""
@@ -166,7 +169,7 @@ class Outbound:
         elif not (self.is_open or self.is_backlogged):  # Or `look` tries both ways.
             self._dialed_at = self.used_at
             _dial(self._outlet, self.address, dials)
-            self._outlet.steer(1 << 62, dials, 0.0)
+            self._outlet.steer(self._window_bytes(), dials, 0.0)
         self.sink += 1
         return self.sink
 
@@ -183,7 +186,7 @@ class Outbound:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
         width = max(count, self._expected, 1)
-        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Each socket gets this.
+        self._outlet.steer(self._window_bytes(), width, self.most_rate / width)  # For each socket.
         self._forget_sent()
         arrived_bytes, self._waiting_bytes = sent_bytes, 0
         if self._is_awaited:
@@ -211,6 +214,11 @@ class Outbound:
     def pad(self) -> None:
         """For a while, streams without BBR keep their windows open."""
         self._outlet.pad(KEPT_S)
+
+    def _window_bytes(self) -> int:
+        if not self.tight_rate:
+            return 1 << 62
+        return math.ceil(_TIGHT_RATE * self.tight_rate * (2 * self._outlet.path()[2] + _QUEUE_S))
 
     def _forget_sent(self) -> None:
         for serial in self._outlet.shipped():
