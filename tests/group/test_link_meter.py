@@ -25,7 +25,7 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
             for at, each in streams.items():
                 each.delivered_bytes += rate // 10 // edges
                 each.resent_bytes += resent_share * rate // 10 // edges
-                each.is_backlogged = at < waiting
+                each.is_waiting = at < waiting
             meter.sample(streams.values(), streams.values(), ())
     return meter
 

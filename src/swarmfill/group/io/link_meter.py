@@ -84,7 +84,7 @@ class LinkMeter:
         # An owner's many edges to other cells carry little, and are idle even if its link is full.
         peers = {each.address for each in itertools.islice(busiest, MAX_SEATS)}
         near = (each for each in outbound if each.address in peers)
-        waiting = len({each.address for each in near if each.is_backlogged})
+        waiting = len({each.address for each in near if each.is_waiting})
         was_full, self._is_full = self._is_full, waiting >= max(_FULL_SHARE * len(peers), 1)
         if up_bytes and self._is_full:
             resent_bytes = sum(each.resent_bytes for each in outbound)

@@ -43,7 +43,7 @@ _LOST_S, _LOOK_S = 0.4, 0.15
 """A longer time between two looks does not count, since this process was held up."""
 _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
 """A block's label has a field for its step, in which a stripe carries its weight."""
-_FAR_S = 0.08
+_FAR_S, _QUEUED_S = 0.08, 0.02
 _BURST, _HOP_S = 6, 0.03
 """Far streams may send at so many times the needed rate, or one stripe in this time."""
 _TIGHT_RATE, _QUEUE_S = 2, 0.01
@@ -136,6 +136,12 @@ class Outbound:
         """Its streams have yet to take all that they were given."""
         self._forget_sent()
         return bool(self._unsent)
+
+    @property
+    def is_waiting(self) -> bool:
+        """Its bytes wait here, or in a queue on the way. Sockets that have been fast take a whole
+        burst at once, however slow the link has become."""
+        return self.is_backlogged or (self.is_flying and self._outlet.path()[3] > _QUEUED_S)
 
     @property
     def unsent_sinks(self) -> set[int]:
