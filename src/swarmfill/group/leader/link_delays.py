@@ -19,8 +19,8 @@ _COLD_STEPS, _ROUND_TRIPS = 8, 2
 """A newcomer's first sums time TCP's slow start. Later ones still need round trips on any link."""
 
 
-def is_warm(view: View, name: str) -> bool:
-    return view.ranked.get(name, view.step) + _COLD_STEPS <= view.step
+def is_warm(view: View, name: str, cold_steps: int = _COLD_STEPS) -> bool:
+    return name in view.ranked and view.ranked[name] + cold_steps <= view.step
 
 
 def full_rates(context: Context, direct: Iterable[str]) -> dict[str, float]:
@@ -57,9 +57,11 @@ def _times(context: Context, direct: Iterable[str]) -> Times:
     below = (name for name in (*direct, *context.children()) if name in view.ranked)
     peers = (context.peer(name) for name in below if name != context.me.name)
     times = context.link_times.report(peer.gossip.link_times for peer in peers)
-    return {
-        name: each for name, each in times.items() if is_warm(view, name) and name not in resting
-    }
+    # Deposits have been flowing since a newcomer's first step, and their steps may be long.
+    has_deposits = context.last_plan and context.last_plan[0].offer_bytes
+    cold_steps = 0 if has_deposits else _COLD_STEPS
+    warm = (name for name in times if is_warm(view, name, cold_steps) and name not in resting)
+    return {name: times[name] for name in warm}
 
 
 def _usual_s(context: Context, seconds: dict[str, float]) -> float:
