@@ -13,6 +13,8 @@ from swarmfill.group.messages import StripePlan
 HEAVIEST = 2.0**24
 """The cap on lifted weights. They are scaled to about 1, so they can drift far before it."""
 KEPT_STEPS, _KEPT_BYTES = 16, 512 << 20
+ROOMY = 3
+"""Times the needed rate. A slower link is tight. See journal/slow-links-at-scale.md."""
 SERIES_S = 20.0
 """After so long a pause a new series begins, and after twice that the sums of the old are freed."""
 Term = tuple[memoryview, float]

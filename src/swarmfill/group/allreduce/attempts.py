@@ -21,7 +21,7 @@ from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import MAX_DEPOSITS, Contribute, Deferred
-from swarmfill.group.exchange import Exchange, is_kept
+from swarmfill.group.exchange import ROOMY, Exchange, is_kept
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import StripePlan, Tally
@@ -33,9 +33,6 @@ _PATIENCE = 3
 everybody behind one late owner would overload the trees."""
 
 _BRISK_S = 0.3
-
-_ROOMY = 3
-"""Times the needed rate."""
 
 
 class Headway(NamedTuple):
@@ -257,7 +254,7 @@ class Attempts:
 def _tight(view: View, plan: StripePlan, names: set[str]) -> list[str]:
     rates = plan.rates_by_name(view.slots) if names and plan.needed_rate else {}
     named = view.slow_links if plan.needed_rate else {}
-    return [n for n in names if n in named or rates.get(n, math.inf) < _ROOMY * plan.needed_rate]
+    return [n for n in names if n in named or rates.get(n, math.inf) < ROOMY * plan.needed_rate]
 
 
 def _period_s(plan: StripePlan) -> float:

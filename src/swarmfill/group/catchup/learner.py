@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import LearnerPace, Shortfall
 from swarmfill.group.context import Context
 from swarmfill.group.events import NEAR_SOURCES, Pulling
-from swarmfill.group.exchange import is_kept
+from swarmfill.group.exchange import ROOMY, is_kept
 from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
@@ -30,11 +31,9 @@ _LATE_S = 0.5
 _LINK_TEST_S = 8.0
 _FETCHING_S = 30.0
 """It goes back to one source when no update has been large or late for this long."""
-_SUPPLIERS, _CROWDS_SUPPLIERS = 8, 2
+_SUPPLIERS, _CROWDS_SUPPLIERS, _FEW = 8, 2, 2
 _SETTLING_S = 2.0
 """One that is still a learner so long after its pull is a standby, and in no hurry."""
-_ROOMY = 3
-"""Times the needed rate."""
 _STRUGGLING_S = 1.5
 """So far behind, it takes twice as many suppliers."""
 
@@ -158,6 +157,7 @@ class Follower:
         context, ahead = self._context, self.ahead_of(view.index)
         if has_update:
             self.suppliers, self.whole_bytes = [], 0
+            self.pace.restart()  # It does not see what the stripes bring.
         elif ahead and context.last_plan and context.last_plan[0].offer_bytes:
             self._fetch_missed(view, ahead)
         else:
@@ -197,7 +197,7 @@ class Follower:
         if self.source is None and not self.failure:
             self._pick(view, ahead, step)
         if view:
-            self._fetch(view)
+            self._fetch(view, self._most_at_once(view, ahead))
         if self._refusals and now - self._refused_at > _SECOND_OPINION_S:
             self._too_old(view.step if view else step)
         elif now - self._answered_at > _NO_ANSWER_S and (view is None or not self.pace.pulled):
@@ -306,17 +306,42 @@ class Follower:
 
     def _fetch_missed(self, view: View, ahead: list[Peer]) -> None:
         """A member takes the totals that its stripes have not brought from many, since no one
-        link may have room for them. The owners may still send those of the later steps, so a link
-        that has no room for both takes one at a time."""
+        link may have room for them."""
         last = max((peer.state for peer in ahead), key=lambda state: state.step)
         self._view, self._fetching_until = view, self._context.clock.now + _FETCHING_S
         self._width = _SUPPLIERS if last.step <= view.step + 1 else 2 * _SUPPLIERS
-        is_queued = is_kept(last.step - view.step, last.made_bytes - view.made_bytes)
-        self._fetch(view, most=1 if is_queued and self._is_tight() else None)
+        self._fetch(view, self._most_at_once(view, ahead))
 
-    def _is_tight(self) -> bool:
-        rate, last = self._context.link_times.sent_rate, self._context.last_plan
-        return last is not None and 0 < rate < _ROOMY * last[0].needed_rate
+    def _most_at_once(self, view: View, ahead: list[Peer]) -> int | None:
+        """The owners may still send the totals of the later steps, so a link that has no room for
+        both takes one at a time."""
+        if not (ahead and self._is_tight(view)):
+            return None
+        last = max((peer.state for peer in ahead), key=lambda state: state.step)
+        return 1 if is_kept(last.step - view.step, last.made_bytes - view.made_bytes) else None
+
+    def _is_tight(self, view: View) -> bool:
+        """A link that has just slowed may have ended no sum since, and so has no new rate."""
+        context, me = self._context, self._context.me.name
+        plan, slots = context.last_plan or (None, ())
+        if not (plan and plan.needed_rate and context.ranked):
+            return False
+        rates = context.link_times.sent_rate, plan.rates_by_name(slots).get(me, 0.0)
+        return me in view.slow_links or any(0 < r < ROOMY * plan.needed_rate for r in rates)
+
+    def _few_suppliers(self, view: View) -> list[str]:
+        """For a tight link, which the streams of many would overflow until it hears nobody.
+
+        Each such member begins with others. Its source stands in while they lack the update.
+        """
+        context, slow = self._context, {*view.slow, *view.slow_links, *view.undialable}
+        near = view.trees.get(context.me.region, ())
+        fit = [n for n in near if n in view.ranked and n not in slow and n != context.me.name]
+        turn = context.topology.rank[context.me.name] % max(len(fit), 1)
+        names = (*fit[turn:], *fit[:turn])
+        peers = [*map(context.peer, itertools.islice(filter(context.trusts, names), _FEW))]
+        is_held = any(peer.state.index > view.index for peer in peers)
+        return [*(peer.address for peer in peers), *filter(None, [not is_held and self.source])]
 
     def _fetch(self, view: View, most: int | None = None) -> None:
         """It works on the `most` oldest updates at once."""
@@ -338,6 +363,10 @@ class Follower:
             self.fetcher.sharers.replace(())
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
+        if self._is_tight(view):
+            self.suppliers = [*dict.fromkeys(self._few_suppliers(view))]
+            self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
+            return
         spare = self._width
         if spare == _SUPPLIERS and not self._is_settled:  # Its peers fetch most of each update.
             spare = max(_CROWDS_SUPPLIERS, spare // (1 + len(self.fetcher.sharers.addresses)))
