@@ -153,6 +153,9 @@ class LearnerPace:
         due_bytes: float = count.made_bytes - trial.start.made_bytes
         if due_bytes >= _TRIAL_STEPS * update_bytes:  # Fewer updates than that give no true rate.
             due_bytes = needed * took_s
+        if self._context.ranked and (last := self._context.last_plan) and last[0].needed_rate:
+            # A group that repays a backlog is faster than its training, but not for long.
+            due_bytes = min(due_bytes, last[0].needed_rate * took_s)
         missed_bytes = due_bytes - fed_bytes - _PULL_MARGIN * pulled_bytes
         if missed_bytes <= 0:
             self._trial = _Trial(count)
