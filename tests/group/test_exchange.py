@@ -281,7 +281,7 @@ def test_a_member_that_owns_nothing_is_never_dialed_and_waits_for_no_timeout(tmp
     play(tmp_path, story)
 
 
-def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
+def test_only_an_overflowing_link_that_owns_nothing_is_limited_and_not_for_good(
     tmp_path, monkeypatch
 ):
     shares, overflowing = stripes.shares, []
@@ -295,7 +295,7 @@ def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
         overflowing[:] = [streams._meter] * overflows
         streams.tick()
         wires = streams._sums.wiring.outbound.values()
-        return sum(each.streams.most_rate for each in wires) / (4 * VALUES)
+        return sum(each.streams.tight_rate for each in wires) / (4 * VALUES)
 
     async def story(group, workers):
         pursue, seen = workers[4].service._exchanger.pursue, []
@@ -312,8 +312,8 @@ def test_only_an_overflowing_link_that_owns_nothing_is_paced_and_not_for_good(
         host = types.SimpleNamespace(announce=lambda *_: None, on_headway=lambda *_: None)
         streams = exchanger.Exchanger(host, allocate, allocate, Traffic(), bell)
         assert not pace(streams, exchange, overflows=False)
-        assert pace(streams, exchange, overflows=True) == pytest.approx(1.5)
-        assert pace(streams, exchange, overflows=False) == pytest.approx(1.5)
+        assert pace(streams, exchange, overflows=True) == pytest.approx(1)
+        assert pace(streams, exchange, overflows=False) == pytest.approx(1)
         assert not pace(streams, exchange._replace(owners=frozenset(["w5"])), overflows=True)
         monkeypatch.setattr(exchanger, "_PACED_S", 0.0)
         assert not pace(streams, exchange, overflows=True)

@@ -315,19 +315,20 @@ class Follower:
     def _most_at_once(self, view: View, ahead: list[Peer]) -> int | None:
         """The owners may still send the totals of the later steps, so a link that has no room for
         both takes one at a time."""
-        if not (ahead and self._is_tight(view)):
+        if not (ahead and self._is_tight()):
             return None
         last = max((peer.state for peer in ahead), key=lambda state: state.step)
         return 1 if is_kept(last.step - view.step, last.made_bytes - view.made_bytes) else None
 
-    def _is_tight(self, view: View) -> bool:
+    def _is_tight(self) -> bool:
         """A link that has just slowed may have ended no sum since, and so has no new rate."""
         context, me = self._context, self._context.me.name
         plan, slots = context.last_plan or (None, ())
         if not (plan and plan.needed_rate and context.ranked):
             return False
         rates = context.link_times.sent_rate, plan.rates_by_name(slots).get(me, 0.0)
-        return me in view.slow_links or any(0 < r < ROOMY * plan.needed_rate for r in rates)
+        is_low = any(0 < rate < ROOMY * plan.needed_rate for rate in rates)
+        return is_low or me in context.view.slow_links
 
     def _few_suppliers(self, view: View) -> list[str]:
         """For a tight link, which the streams of many would overflow until it hears nobody.
@@ -363,7 +364,7 @@ class Follower:
             self.fetcher.sharers.replace(())
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
-        if self._is_tight(view):
+        if self._is_tight():
             self.suppliers = [*dict.fromkeys(self._few_suppliers(view))]
             self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
             return

@@ -1,0 +1,120 @@
+"""Under streaming, a link with little room costs no leader, no sum and no member."""
+
+import collections
+
+from benchmarks.group import fault_table
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.catchup import learner
+from swarmfill.group.leader import eviction, link_delays
+from swarmfill.group.leader.remedies import Remedies
+from swarmfill.group.messages import Fetch, Heartbeat
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import assert_needs_its_rule, take_steps, run_briskly_until, view, watch
+from tests.lab.simulator.test_deadlines import last_syncs, run
+
+SYNC_BYTES = 14_000_000
+
+
+def tighten(world, *names, times_needed=1.4):
+    fault_table.throttle(world, dict.fromkeys(names, times_needed * fault_table.needed_gbps(world)))
+
+
+def plans(world):
+    """By round and attempt, those that are made from now on."""
+    found = {}
+
+    def see(sender, receiver, body, size):
+        if isinstance(body, Heartbeat) and (plan := body.state.plan):
+            found.setdefault((plan.round, plan.attempt), plan)
+
+    watch(world, see)
+    return found
+
+
+def test_a_full_link_that_the_leader_does_not_hear_for_a_while_moves_no_lead():
+    def story():
+        with run("aaaaaabbb", SYNC_BYTES, 33) as world:
+            tighten(world, "w5")
+            world.timeline.run(5)
+            leader, made = view(world).proposer, plans(world)
+            assert "w5" in view(world).slow
+            world.cut([leader], ["w5"])
+            world.timeline.run(8)
+            assert {plan.leader for plan in made.values()} == {leader}
+            world.timeline.run(12)
+            assert view(world).proposer != leader, "a route that stays broken is still mended"
+
+    assert_needs_its_rule(story, eviction, "_FULL_MEDIATE_S", 0)
+
+
+def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
+    with run("aaabbbccc", SYNC_BYTES, 33) as world:
+        made, slots = plans(world), view(world).slots
+        for worker in world.workers.values():  # So the sum outlasts the silence.
+            tighten(world, worker.host.name, times_needed=0.2)
+        world.timeline.run(1)
+        world.pause("w8", 1.5)
+        world.timeline.run(5)
+        rank = 1 << slots.index("w8")
+        said = [(key[0], bool(rank & int.from_bytes(made[key].contributors, "little"))) for key in sorted(made)]
+        first = said.index(next(each for each in said if not each[1]))
+        assert (said[first][0], True) not in said[first:]
+
+
+def test_a_newcomers_link_that_slows_down_soon_loses_its_stripes():
+    def story():
+        with run("aaaaaa", SYNC_BYTES, 33) as world:
+            world.join(Host("w6", "a", gbps=10))
+            run_briskly_until(world, lambda: "w6" in view(world).ranked)
+            take_steps(world, 4)
+            tighten(world, "w6")
+            take_steps(world, 3)
+            assert "w6" in view(world).slow
+
+    is_warm = link_delays.is_warm
+    assert_needs_its_rule(story, link_delays, "is_warm", lambda v, name, *_: is_warm(v, name))
+
+
+def rest(world, name):
+    while name not in view(world).resting:
+        world.pause(name, 0.9)
+        world.timeline.run(1)
+    world.timeline.run(1)
+
+
+def test_a_new_leader_goes_on_sending_the_totals_to_a_member_that_rests():
+    with run("aaaaaabbb", SYNC_BYTES, 33) as world:
+        rest(world, "w5")
+        made, leader = plans(world), view(world).proposer
+        world.kill(leader)
+        world.timeline.run(1.5)
+        assert "w5" in view(world).resting
+        first = next(plan for plan in made.values() if plan.leader != leader)
+        assert int.from_bytes(first.receivers, "little") >> 5 & 1
+
+
+def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
+    def story():
+        with run("a" * 8 + "bb", SYNC_BYTES, 33) as world:
+            tighten(world, "w5", times_needed=2.5)
+            world.timeline.run(3)
+            asked = collections.defaultdict(set)
+            watch(world, lambda _, to, body, size: type(body) is Fetch and asked[body.index].add(to))
+            world.pause("w5", 2)
+            world.timeline.run(12)
+            assert max(map(len, asked.values())) <= 3 and "w5" in last_syncs(world)[-1]
+
+    assert_needs_its_rule(story, learner.Follower, "_is_tight", lambda _: False)
+
+
+def test_a_tight_link_that_rests_is_not_sent_away_while_the_group_repays_a_backlog():
+    with run("a" * 6 + "bbb", SYNC_BYTES, 33) as world:
+        tighten(world, "w5")
+        rest(world, "w5")
+        world.network.blocked |= {(name, "w5") for name in world.workers}
+        for worker in world.workers.values():
+            worker.sidecar.lane.stop(9.0)
+        world.timeline.run(18)
+        world.heal()
+        world.timeline.run(5)
+        assert "w5" in view(world).ranked and world.workers["w5"].life.pulls == 1
