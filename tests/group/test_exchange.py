@@ -315,7 +315,7 @@ def test_only_an_overflowing_link_that_owns_nothing_is_limited_and_not_for_good(
         assert pace(streams, exchange, overflows=True) == pytest.approx(1)
         assert pace(streams, exchange, overflows=False) == pytest.approx(1)
         assert not pace(streams, exchange._replace(owners=frozenset(["w5"])), overflows=True)
-        monkeypatch.setattr(exchanger, "_PACED_S", 0.0)
+        monkeypatch.setattr(exchanger, "_LIMITED_S", 0.0)
         assert not pace(streams, exchange, overflows=True)
         streams.close()
         for end in bell:

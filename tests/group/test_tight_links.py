@@ -102,8 +102,7 @@ def test_both_ways_of_a_tight_link_are_limited_and_call_for_no_new_plan(tmp_path
         def are_limited():
             exchangers = [each.service._exchanger for each in workers]
             totals = [(to.name, o) for each in exchangers for to, o in each._outbound.items()]
-            deposits = exchangers[4]._courier.outbound.values()
-            is_up = any(each.tight_rate for each in deposits)
+            is_up = exchangers[4]._courier._is_tight
             return is_up and {name for name, each in totals if each.tight_rate} >= {"w5"}
 
         for worker in workers:

@@ -99,7 +99,12 @@ def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
             tighten(world, "w5", times_needed=2.5)
             world.timeline.run(3)
             asked = collections.defaultdict(set)
-            watch(world, lambda _, to, body, size: type(body) is Fetch and asked[body.index].add(to))
+
+            def see(sender, receiver, body, size):
+                if sender == "w5" and isinstance(body, Fetch):
+                    asked[body.index].add(receiver)
+
+            watch(world, see)
             world.pause("w5", 2)
             world.timeline.run(12)
             assert max(map(len, asked.values())) <= 3 and "w5" in last_syncs(world)[-1]

@@ -365,6 +365,7 @@ class Follower:
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
         if self._is_tight():
+            self.fetcher.sharers.replace(())
             self.suppliers = [*dict.fromkeys(self._few_suppliers(view))]
             self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
             return
