@@ -8,10 +8,10 @@ import uvloop
 
 from swarmfill import _native
 from swarmfill.group.allreduce import attempts, stripes
-from swarmfill.group.io.link_meter import LinkMeter
-from swarmfill.group.messages import StripePlan
 from swarmfill.group.io import step_streams
+from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Edge, Outbound
+from swarmfill.group.messages import StripePlan
 from tests.group.rig import Group
 from tests.group.striped import deposit_ahead, play
 
@@ -44,7 +44,9 @@ def test_a_short_packet_does_not_count_as_a_full_one(tmp_path):
     async def story(outbound, until):
         for count in range(1, 11):
             outbound.warm(5000)
-            await until(lambda n=count: min(outbound.sent_bytes, outbound.delivered_bytes) >= 5000 * n)
+            await until(
+                lambda n=count: min(outbound.sent_bytes, outbound.delivered_bytes) >= 5000 * n
+            )
         assert outbound.delivered_bytes < 60_000
 
     with_stream(tmp_path, story)
@@ -56,7 +58,9 @@ def test_a_tight_edge_has_little_in_flight(tmp_path):
         outbound.look()
         windows = []
         steer = outbound._outlet.steer
-        outbound._outlet = Spy(outbound._outlet, lambda *given: windows.append(given[0]) or steer(*given))
+        outbound._outlet = Spy(
+            outbound._outlet, lambda *given: windows.append(given[0]) or steer(*given)
+        )
         outbound.warm(4 << 20)
         await until(lambda: outbound.delivered_bytes > 4 << 20)
         assert 0 < max(windows) < _native.BLOCK_BYTES

@@ -3,13 +3,17 @@
 import collections
 
 from benchmarks.group import fault_table
-from swarmfill.group.allreduce import stripes
 from swarmfill.group.catchup import learner
 from swarmfill.group.leader import eviction, link_delays
-from swarmfill.group.leader.remedies import Remedies
 from swarmfill.group.messages import Fetch, Heartbeat
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import assert_needs_its_rule, take_steps, run_briskly_until, view, watch
+from tests.lab.simulator.staging import (
+    assert_needs_its_rule,
+    run_briskly_until,
+    take_steps,
+    view,
+    watch,
+)
 from tests.lab.simulator.test_deadlines import last_syncs, run
 
 SYNC_BYTES = 14_000_000
@@ -56,7 +60,10 @@ def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
         world.pause("w8", 1.5)
         world.timeline.run(5)
         rank = 1 << slots.index("w8")
-        said = [(key[0], bool(rank & int.from_bytes(made[key].contributors, "little"))) for key in sorted(made)]
+        said = [
+            (key[0], bool(rank & int.from_bytes(made[key].contributors, "little")))
+            for key in sorted(made)
+        ]
         first = said.index(next(each for each in said if not each[1]))
         assert (said[first][0], True) not in said[first:]
 

@@ -338,7 +338,7 @@ class Follower:
         context, slow = self._context, {*view.slow, *view.slow_links, *view.undialable}
         near = view.trees.get(context.me.region, ())
         fit = [n for n in near if n in view.ranked and n not in slow and n != context.me.name]
-        turn = context.topology.rank[context.me.name] % max(len(fit), 1)
+        turn = context.topology.rank.get(context.me.name, 0) % max(len(fit), 1)
         names = (*fit[turn:], *fit[:turn])
         peers = [*map(context.peer, itertools.islice(filter(context.trusts, names), _FEW))]
         is_held = any(peer.state.index > view.index for peer in peers)
