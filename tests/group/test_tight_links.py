@@ -1,16 +1,23 @@
 """A link with little room is timed by its bytes, and its queue is kept short."""
 
 import asyncio
+import functools
 import types
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from swarmfill import _native
+from swarmfill.group import events
 from swarmfill.group.allreduce import attempts, stripes
+from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.catchup.pace import LearnerPace
+from swarmfill.group.context import Context
 from swarmfill.group.io import step_streams
 from swarmfill.group.io.link_meter import LinkMeter
 from swarmfill.group.io.step_streams import Edge, Outbound
+from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import StripePlan
 from tests.group.rig import Group
 from tests.group.striped import deposit_ahead, play
@@ -44,9 +51,8 @@ def test_a_short_packet_does_not_count_as_a_full_one(tmp_path):
     async def story(outbound, until):
         for count in range(1, 11):
             outbound.warm(5000)
-            await until(
-                lambda n=count: min(outbound.sent_bytes, outbound.delivered_bytes) >= 5000 * n
-            )
+            await until(lambda n=count: outbound.sent_bytes >= 5000 * n)
+        await until(lambda: outbound.delivered_bytes >= 50_000)
         assert outbound.delivered_bytes < 60_000
 
     with_stream(tmp_path, story)
@@ -57,10 +63,7 @@ def test_a_tight_edge_has_little_in_flight(tmp_path):
         outbound.limit(Edge(0.1, 1 << 20, 1 << 16, is_far=False), 1e6, is_tight=True)
         outbound.look()
         windows = []
-        steer = outbound._outlet.steer
-        outbound._outlet = Spy(
-            outbound._outlet, lambda *given: windows.append(given[0]) or steer(*given)
-        )
+        outbound._outlet = Spy(outbound._outlet, windows)
         outbound.warm(4 << 20)
         await until(lambda: outbound.delivered_bytes > 4 << 20)
         assert 0 < max(windows) < _native.BLOCK_BYTES
@@ -69,8 +72,12 @@ def test_a_tight_edge_has_little_in_flight(tmp_path):
 
 
 class Spy:
-    def __init__(self, outlet, steer):
-        self._outlet, self.steer = outlet, steer
+    def __init__(self, outlet, windows):
+        self._outlet, self._windows = outlet, windows
+
+    def steer(self, window_bytes, *rest):
+        self._windows.append(window_bytes)
+        self._outlet.steer(window_bytes, *rest)
 
     def __getattr__(self, name):
         return getattr(self._outlet, name)
@@ -117,3 +124,37 @@ def test_both_ways_of_a_tight_link_are_limited_and_call_for_no_new_plan(tmp_path
         assert not any(lost)
 
     play(tmp_path, story)
+
+
+def is_sent_away(context, pace, times_needed, group_times_needed, between=lambda: None):
+    """Of a member that trails, and fetches at the first rate while the group goes at the second."""
+    size, clock = 1_000_000, context.clock
+    for tick in range(200):
+        clock.now, made = tick / 10, int(tick / 10 * group_times_needed)
+        state = types.SimpleNamespace(step=made + 5, made_bytes=(made + 5) * size)
+        peer = types.SimpleNamespace(name="w0", incarnation=1, heartbeat_at=clock.now, state=state)
+        if pace.measure(context.view, [peer], size, int(clock.now * times_needed * size)):
+            return True
+        between()
+    return False
+
+
+def member():
+    """Its training makes a megabyte a second."""
+    context = Context(Member("w1", 1, "w1", ""))
+    context.begin(genesis(context.me, events.Found(0, "mean", 1, 0)), 1 << 30)
+    context.view = replace(context.view, ranked={"w1": 0})
+    context.last_plan = types.SimpleNamespace(needed_rate=1_000_000), ()
+    return context
+
+
+@pytest.mark.parametrize(("times_needed", "expected"), [(1.3, False), (0.5, True)])
+def test_a_member_need_keep_pace_only_with_the_training(times_needed, expected):
+    context = member()
+    assert is_sent_away(context, LearnerPace(context), times_needed, 3) == expected
+
+
+def test_the_totals_that_come_in_stripes_do_not_count_as_missed():
+    follower = Follower(context := member(), (), 1 << 20)
+    receive = functools.partial(follower.poll_as_member, context.view, None, has_update=True)
+    assert not is_sent_away(context, follower.pace, 0.1, 1, between=receive)

@@ -9,6 +9,7 @@ from swarmfill.group.messages import Fetch, Heartbeat
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
+    next_step,
     run_briskly_until,
     take_steps,
     view,
@@ -21,6 +22,10 @@ SYNC_BYTES = 14_000_000
 
 def tighten(world, *names, times_needed=1.4):
     fault_table.throttle(world, dict.fromkeys(names, times_needed * fault_table.needed_gbps(world)))
+
+
+def has(ranks, rank):
+    return bool(int.from_bytes(ranks, "little") >> rank & 1)
 
 
 def plans(world):
@@ -53,19 +58,16 @@ def test_a_full_link_that_the_leader_does_not_hear_for_a_while_moves_no_lead():
 
 def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
     with run("aaabbbccc", SYNC_BYTES, 33) as world:
-        made, slots = plans(world), view(world).slots
-        for worker in world.workers.values():  # So the sum outlasts the silence.
-            tighten(world, worker.host.name, times_needed=0.2)
-        world.timeline.run(1)
-        world.pause("w8", 1.5)
-        world.timeline.run(5)
-        rank = 1 << slots.index("w8")
-        said = [
-            (key[0], bool(rank & int.from_bytes(made[key].contributors, "little")))
-            for key in sorted(made)
-        ]
-        first = said.index(next(each for each in said if not each[1]))
-        assert (said[first][0], True) not in said[first:]
+        made, rank = plans(world), view(world).slots.index("w8")
+        tighten(world, *world.workers, times_needed=0.3)  # So the sum outlasts the silence.
+        world.timeline.run(3)
+        next_step(world)
+        world.timeline.run(0.6)
+        world.pause("w8", 1.6)
+        number = view(world).round
+        take_steps(world, 1)
+        counts = [has(plan.contributors, rank) for plan in made.values() if plan.round == number]
+        assert counts[0] and not any(counts[counts.index(False) :])
 
 
 def test_a_newcomers_link_that_slows_down_soon_loses_its_stripes():
@@ -92,12 +94,12 @@ def rest(world, name):
 def test_a_new_leader_goes_on_sending_the_totals_to_a_member_that_rests():
     with run("aaaaaabbb", SYNC_BYTES, 33) as world:
         rest(world, "w5")
-        made, leader = plans(world), view(world).proposer
+        made, leader, rank = plans(world), view(world).proposer, view(world).slots.index("w5")
         world.kill(leader)
         world.timeline.run(1.5)
         assert "w5" in view(world).resting
         first = next(plan for plan in made.values() if plan.leader != leader)
-        assert int.from_bytes(first.receivers, "little") >> 5 & 1
+        assert has(first.receivers, rank)
 
 
 def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
@@ -117,16 +119,3 @@ def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
             assert max(map(len, asked.values())) <= 3 and "w5" in last_syncs(world)[-1]
 
     assert_needs_its_rule(story, learner.Follower, "_is_tight", lambda _: False)
-
-
-def test_a_tight_link_that_rests_is_not_sent_away_while_the_group_repays_a_backlog():
-    with run("a" * 6 + "bbb", SYNC_BYTES, 33) as world:
-        tighten(world, "w5")
-        rest(world, "w5")
-        world.network.blocked |= {(name, "w5") for name in world.workers}
-        for worker in world.workers.values():
-            worker.sidecar.lane.stop(9.0)
-        world.timeline.run(18)
-        world.heal()
-        world.timeline.run(5)
-        assert "w5" in view(world).ranked and world.workers["w5"].life.pulls == 1

@@ -341,8 +341,8 @@ class Follower:
         turn = context.topology.rank.get(context.me.name, 0) % max(len(fit), 1)
         names = (*fit[turn:], *fit[:turn])
         peers = [*map(context.peer, itertools.islice(filter(context.trusts, names), _FEW))]
-        is_held = any(peer.state.index > view.index for peer in peers)
-        return [*(peer.address for peer in peers), *filter(None, [not is_held and self.source])]
+        source = None if any(peer.state.index > view.index for peer in peers) else self.source
+        return [*filter(None, (*(peer.address for peer in peers), source))]
 
     def _fetch(self, view: View, most: int | None = None) -> None:
         """It works on the `most` oldest updates at once."""
