@@ -68,7 +68,7 @@ class Exchange(NamedTuple):
     is_awaiting: bool = False
     """Its trainer has yet to commit."""
     tight: frozenset[str] = frozenset()
-    """Those that own nothing, and whose links have little room. See journal/full-links.md."""
+    """Those that own nothing, and whose links have little room."""
 
     def is_same_sum(self, other: Exchange) -> bool:
         return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)

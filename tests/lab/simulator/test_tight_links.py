@@ -1,8 +1,10 @@
 """Under streaming, a link with little room costs no leader, no sum and no member."""
 
 import collections
+import contextlib
 
 from benchmarks.group import fault_table
+from benchmarks.group.streamed.run import streaming
 from swarmfill.group.catchup import learner
 from swarmfill.group.leader import eviction, link_delays
 from swarmfill.group.messages import Fetch, Heartbeat
@@ -15,9 +17,14 @@ from tests.lab.simulator.staging import (
     view,
     watch,
 )
-from tests.lab.simulator.test_deadlines import last_syncs, run
 
-SYNC_BYTES = 14_000_000
+
+@contextlib.contextmanager
+def run(regions):
+    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate(regions)]
+    with streaming(hosts, 14_000_000, 33, 0) as world:
+        world.timeline.run(5)
+        yield world
 
 
 def tighten(world, *names, times_needed=1.4):
@@ -42,7 +49,7 @@ def plans(world):
 
 def test_a_full_link_that_the_leader_does_not_hear_for_a_while_moves_no_lead():
     def story():
-        with run("aaaaaabbb", SYNC_BYTES, 33) as world:
+        with run("aaaaaabbb") as world:
             tighten(world, "w5")
             world.timeline.run(5)
             leader, made = view(world).proposer, plans(world)
@@ -57,7 +64,7 @@ def test_a_full_link_that_the_leader_does_not_hear_for_a_while_moves_no_lead():
 
 
 def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
-    with run("aaabbbccc", SYNC_BYTES, 33) as world:
+    with run("aaabbbccc") as world:
         made, rank = plans(world), view(world).slots.index("w8")
         tighten(world, *world.workers, times_needed=0.3)  # So the sum outlasts the silence.
         world.timeline.run(3)
@@ -72,7 +79,7 @@ def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
 
 def test_a_newcomers_link_that_slows_down_soon_loses_its_stripes():
     def story():
-        with run("aaaaaa", SYNC_BYTES, 33) as world:
+        with run("aaaaaa") as world:
             world.join(Host("w6", "a", gbps=10))
             run_briskly_until(world, lambda: "w6" in view(world).ranked)
             take_steps(world, 4)
@@ -92,7 +99,7 @@ def rest(world, name):
 
 
 def test_a_new_leader_goes_on_sending_the_totals_to_a_member_that_rests():
-    with run("aaaaaabbb", SYNC_BYTES, 33) as world:
+    with run("aaaaaabbb") as world:
         rest(world, "w5")
         made, leader, rank = plans(world), view(world).proposer, view(world).slots.index("w5")
         world.kill(leader)
@@ -104,7 +111,7 @@ def test_a_new_leader_goes_on_sending_the_totals_to_a_member_that_rests():
 
 def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
     def story():
-        with run("a" * 8 + "bb", SYNC_BYTES, 33) as world:
+        with run("a" * 8 + "bb") as world:
             tighten(world, "w5", times_needed=2.5)
             world.timeline.run(3)
             asked = collections.defaultdict(set)
@@ -116,6 +123,6 @@ def test_a_tight_link_fetches_what_it_has_missed_from_few_members():
             watch(world, see)
             world.pause("w5", 2)
             world.timeline.run(12)
-            assert max(map(len, asked.values())) <= 3 and "w5" in last_syncs(world)[-1]
+            assert max(map(len, asked.values())) <= 3 and "w5" in world.ledger.contributors[-1][1]
 
     assert_needs_its_rule(story, learner.Follower, "_is_tight", lambda _: False)
