@@ -1,6 +1,6 @@
-# A run that holders carry waits for a founder behind NAT
+# A run that holders carry waited for a founder behind NAT
 
-Subject: Operators. Rank 3. Open.
+Subject: Operators. Rank 3. Fixed.
 
 **Found by** [an independent check on real processes](../the-series-under-faults.md), by a model, at 3256edaa.
 
@@ -9,6 +9,9 @@ The hidden trainer says that more holders must come back. The holders say to sta
 
 **Cause.** The last record names the only trainer as the founder, and the holders cannot dial it to vote. The other trainers have notes from the drain, so they wait for that founder. Only a trainer with no note asks the holders for their copy.
 
-**What would mend it.** If the holders carry the run, a trainer whose note has no copy should do what one with an empty disk does. The holders' single votes keep that safe.
+**Fix.** If the holders carry the run, a trainer whose note has no copy does what one with an empty disk does. The holders' single votes keep that safe.
+It first leaves the named founder 15 s, and offers itself only while most of the holders have yet to vote. The stories' judge now requires a start with no person in that case too.
 
-**Test.** `tests/known/test_handovers.py::test_holders_carry_a_run_whose_named_founder_is_behind_nat`
+A trainer that has a copy and is not the named founder still waits for that founder, or for `take-over`.
+
+**Test.** `tests/start/test_carried.py::test_holders_carry_a_run_whose_named_founder_is_behind_nat`

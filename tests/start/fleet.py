@@ -87,7 +87,7 @@ class Fleet(Story):
 
     def _is_vote_open(self):
         """Whether the job must start by itself: most recorded holders have yet to vote, and a
-        trainer has no note that would make it wait for the named founder."""
+        trainer has no copy that would make it wait for the named founder."""
         last, own = [*self.runs][-1], {x: notes.read(self.notes(x)) for x in self.names}
         ours = {x: note for x, note in own.items() if note and note.origin.run == last}
         carriers = {x: note for x, note in ours.items() if note.carries and x in self.holders}
@@ -97,4 +97,9 @@ class Fleet(Story):
         is_free = sum(each.votes and not each.voted_for for each in carriers.values()) >= quorum
         has_copy = any((self.notes(x) / note.file).is_file() for x, note in carriers.items())
         has_fresh = any(not (own[x] and own[x].pending) for x in self.trainers)
+        has_fresh |= any(
+            not (self.notes(x) / ours[x].file).is_file()
+            for x in {*ours} - {*carriers}
+            if x in self.trainers
+        )
         return is_free and has_copy and has_fresh

@@ -8,6 +8,7 @@ import random
 import pytest
 
 from swarmfill.ops import wire
+from swarmfill.start import notes
 from swarmfill.start.notes import Note
 from tests.start.fleet import Fleet, upgrades
 from tests.start.story import crash_at_each_write, play, seeds
@@ -55,3 +56,23 @@ def test_the_stories_notice_a_missing_safeguard(fault, tmp_path, caplog, monkeyp
     with pytest.raises(AssertionError, match=r"second run|behind"):
         for seed in range(100):
             play(tmp_path / f"{seed}", caplog, seed, False, upgrades(seed), kind=Fleet)
+
+
+class HiddenFounder(Fleet):
+    has_gone_on = False
+
+    async def hides_the_founder(self):
+        """Nobody can dial it, and no other trainer has saved."""
+        own = {name: notes.read(self.notes(name)) for name in self.trainers}
+        for name in self.names:
+            if name != (founder := own["a"].founder):
+                self.machines[name].cut_off.add(founder)
+                if name in own and own[name].file:
+                    (self.notes(name) / own[name].file).unlink(missing_ok=True)
+        await self.starts(self.names)
+        self.has_gone_on = await self.until(lambda: len(self.runs) > 1, 120)
+
+
+def test_holders_carry_a_run_whose_named_founder_is_behind_nat(tmp_path, caplog):
+    script = "hands_over_unattended", "hides_the_founder"
+    assert play(tmp_path, caplog, 6, False, script, kind=HiddenFounder).has_gone_on

@@ -22,6 +22,7 @@ from swarmfill.ops import looking, wire
 from swarmfill.start.actions import Canvass, Load, Refuse, Right, Source
 from swarmfill.start.facts import Facts
 from swarmfill.start.notes import Note
+from swarmfill.start.voting import YIELD_S
 
 TRIES = 3
 """For each holder's copy, which may also be damaged on its way or on this machine."""
@@ -47,6 +48,20 @@ def heard_of(known: Note | None, answers: looking.Answers) -> Note | None:
         elif note and known and note.run == known.run:  # A vote adds its candidate's address.
             known = replace(known, addresses=(*dict.fromkeys(known.addresses + note.addresses),))
     return known
+
+
+def is_left_to_holders(facts: Facts) -> bool:
+    """Whether a trainer that has a note but no copy should do as one with an empty disk does.
+
+    The named founder gets the first turn. It may be lost, or out of the holders' reach.
+    """
+    voter, has_waited = facts.voter, facts.now_s - facts.since_s >= min(YIELD_S, facts.wait_s / 2)
+    if not (voter and has_waited and facts.may_offer) or voter.has_copy or voter.note.force:
+        return False
+    note, heard = voter.note, _holders(facts, voter.note)
+    ballots = [heard[name].ballot.note for name in note.electors if name in heard]
+    free = sum(each.is_open and not each.voted_for for each in ballots)
+    return note.is_carried and note.is_open and free >= note.quorum
 
 
 def decide(facts: Facts, note: Note) -> Canvass | Load | Right | Refuse:

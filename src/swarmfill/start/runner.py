@@ -237,6 +237,9 @@ class Runner:
                     self._hear_of_holders(answers)
                 elif not (members or isinstance(action, Look | Claim)):
                     self._weigh()
+                    is_dialable = isinstance(action, Vote) and parse(self._config.listen)[1]
+                    if is_dialable and by_holders.is_left_to_holders(self._now()):
+                        self._hear_of_holders(answers)
                 action, is_first = self._decide(), False
         return action
 
