@@ -96,7 +96,7 @@ No metric has a label for a departed worker. Two tables did grow:
 
 Those characters count each number as one. A first run counted bytes, which rose from 70 to 82 KB as the positions gained digits, and so failed the check.
 
-When a fifth of the workers died in each round, the sampler's state levelled off at about 330 KB. When workers lived for less than a lease, it grew, and sound batches were given up after 16 deaths each. No run trains that way.
+When a fifth of the workers died in each round, the sampler's state levelled off at about 330 KB. When workers lived for less than a lease, it grew, and [sound batches were given up](bugs/short-lives-give-up-sound-batches.md), which has since been fixed.
 
 ## A recorded run
 

@@ -139,4 +139,6 @@ class Deal:
         health, update = self._pool.health, self._update
         heard = set(self._pool.catalog.readers(stream, (*update.contributors, *update.nonfinite)))
         present = heard - {*update.departed, *health.absent}
+        if health.lives_are_short:  # Its death would not count, and its lease has room in front.
+            return present | self._takers[stream].difference(health.unfit)
         return present & health.proven or present.difference(health.unfit) or heard

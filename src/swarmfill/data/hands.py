@@ -76,7 +76,10 @@ class Hands:
         """
         each = -(-spans.total(suspects) // max(min(len(witnesses), ways or len(witnesses)), 1))
         room = {name: min(n, each) for name, n in self.room(takers).items() if name in witnesses}
-        return self._deal_in_turn(suspects, room, each)
+        # The first worker is the oldest, so under a time limit it is always the next to die.
+        turn = max((span.record.lost for span in suspects), default=1) // 3 % max(len(room), 1)
+        turns = [*room.items()]
+        return self._deal_in_turn(suspects, dict(turns[turn:] + turns[:turn]), each)
 
     def deal_held(
         self,

@@ -152,6 +152,8 @@ class Lender:
                     account.forget_used()
                     continue
                 unsent, ahead = accounts.pop(name).uncarried(), account.ahead()
+                if pool.health.note_lease_ended(name, account.first, spans.total(ahead)):
+                    settlement.young.append(name)
                 if name in held and not sync:
                     unsent = account.reported()
                 if name in ruined:

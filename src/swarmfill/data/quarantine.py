@@ -30,10 +30,15 @@ _FEW_BATCHES, SURE_STRIKES = 4, 2
 """A death is two strikes if its worker can have been on only a few batches, and otherwise one."""
 MAX_STRIKES, _MAX_LOST = 5, 16
 """The first convicts a batch in a calm group, and so many deaths do in any."""
+_EARLY_LEASES, _SPELL, _MOST_EARLY = 4, 6, 32
+"""A death is early if its worker had been through fewer than so many leases. It takes so many of
+those to make a spell. See journal/bugs/short-lives-give-up-sound-batches.md."""
 _WAVE = 2
 """After so many other deaths the last worker is not spared a batch. It has a rescue file."""
 _MEMORY_STEPS = 256
 """The group's count of deaths is halved this often."""
+_SPELL_STEPS = 4096
+"""And that of early deaths this often, since a few workers with long leases add to it slowly."""
 _FIRST_WAIT_STEPS, WAIT_STEPS = 8, 32
 """After a batch's worker dies. A wave of preemptions shows itself meanwhile."""
 _PATIENCE_STEPS = 1024
@@ -77,7 +82,7 @@ def held_size(batch: Span | None) -> float:
 def survived(span: Span) -> Span:
     """A worker has been through these batches and lives, so they did not kill the others."""
     return span.noting(
-        missing=(), lost=0, strikes=0, counted=0, spared=False, raised=False, since=0
+        missing=(), lost=0, strikes=0, counted=0, unlucky=0, spared=False, raised=False, since=0
     )
 
 
@@ -95,6 +100,7 @@ def of_half(record: Record) -> Record:
         half=True,
         doubts=doubts,
         shown=record.shown,
+        unlucky=record.unlucky,
         **{name: getattr(record, name) for name in kept},
     )
 
@@ -117,6 +123,10 @@ class Health:
         """The members that have had a batch used since they came."""
         self.unfit: list[str] = list(saved.get("unfit", ()))
         """The latest workers that died before they had, and still have not."""
+        self.served: dict[str, int] = dict(saved.get("served", {}))
+        """How many batches each member has been through under leases that have ended."""
+        self.early: int = saved.get("early", 0)
+        """By how many the early deaths have lately outnumbered the others."""
 
     def saved(self) -> dict[str, Any]:
         public = {name: value for name, value in vars(self).items() if not name.startswith("_")}
@@ -132,6 +142,16 @@ class Health:
     def note_no_success(self, name: str, start: int) -> None:
         """One that fails on any data is no witness against some."""
         self.failing[name] = start if self.failing.get(name, start) == start else None
+
+    def note_lease_ended(self, name: str, reached: int, ahead: int) -> bool:
+        """Says whether it would be an early death if that was why."""
+        self.served[name] = self.served.get(name, 0) + reached
+        return self.served[name] < _EARLY_LEASES * ahead
+
+    @property
+    def lives_are_short(self) -> bool:
+        """A sound batch is then likelier to lose its worker than to be reached."""
+        return self.early >= _SPELL
 
     def looks_broken(self, name: str) -> bool:
         return self.failing.get(name, 0) is None
@@ -170,6 +190,9 @@ class Health:
             return True
         if alone and record.spared:
             return True
+        # If it is what ends them early after all, they now get old enough to show that.
+        if record.unlucky and waited * pace < min(2**record.unlucky, _PATIENCE_STEPS):
+            return True
         if lost > 1:  # A wave that has shown itself need not be waited for.
             wait_steps = WAIT_STEPS if record.spared else _FIRST_WAIT_STEPS
             return waited * (pace if lost == 2 else 1) < wait_steps
@@ -185,9 +208,9 @@ class Health:
         Each of those does if its own deaths were among many batches, since a preemption easily
         hits a long lease. Otherwise each doubling of them does.
         """
-        others = max(self.deaths - record.counted, 0)
-        attempts = others.bit_length() if record.strikes == SURE_STRIKES * record.lost else others
-        by_count = (_MAX_LOST - record.lost) * SURE_STRIKES
+        others, lost = max(self.deaths - record.counted, 0), record.lost - record.unlucky
+        attempts = others.bit_length() if record.strikes == SURE_STRIKES * lost else others
+        by_count = (_MAX_LOST - lost) * SURE_STRIKES
         return min(MAX_STRIKES + SURE_STRIKES * attempts - record.strikes, by_count)
 
     def count_deaths(
@@ -198,8 +221,12 @@ class Health:
         hung: Collection[str],
         step: int,
         seed_of: Callable[[Span], int],
+        young: Collection[str] = (),
     ) -> list[Span]:
-        """Ends a step. Gives the `spans`, which all miss a worker, with what its fate has shown."""
+        """Ends a step. Gives the `spans`, which all miss a worker, with what its fate has shown.
+
+        The deaths of the `young` are early.
+        """
         departed, said = set(update.departed), update.farewells
         died = [name for name in dict.fromkeys(update.departed) if said.get(name) != IN_ORDER]
         victims, held = [], Counter[str]()
@@ -209,6 +236,11 @@ class Health:
             for name in names:
                 held[name] += span.count
         strikes = {name: SURE_STRIKES if n <= _FEW_BATCHES else 1 for name, n in held.items()}
+        vague = [name for name, count in strikes.items() if count < SURE_STRIKES]
+        early = [name for name in vague if name in young]
+        self.early //= 1 if (step + 1) % _SPELL_STEPS else 2
+        self.early = min(max(self.early + 2 * len(early) - len(vague), 0), _MOST_EARLY)
+        strikes |= dict.fromkeys(early if self.lives_are_short else (), 0)
         # A death on a known suspect is not counted, or two fatal samples would excuse each other.
         unrelated = set(died).difference(
             name
@@ -242,6 +274,7 @@ class Health:
             lost=old.lost + 1,
             strikes=old.strikes + strikes,
             counted=old.counted + counted,
+            unlucky=old.unlucky + (not strikes),
             spared=old.spared or raised or is_only_cause,
             raised=old.raised or raised,
             since=step,
@@ -250,14 +283,16 @@ class Health:
 
     def _forget_earlier_runs(self, update: Update) -> None:
         """No update says that their members have departed, and a pool's names never come back."""
-        if max(len(self.proven), len(self.failing)) > update.size:
+        if max(len(self.proven), len(self.failing), len(self.served)) > update.size:
             ranked = {*update.contributors, *update.nonfinite, *update.absent}
+            self.served = {name: count for name, count in self.served.items() if name in ranked}
             self.failing = {name: at for name, at in self.failing.items() if name in ranked}
             self.proven &= ranked
 
     def _forget(self, departed: set[str], died: Sequence[str]) -> None:
         if departed:
             self.failing = {n: at for n, at in self.failing.items() if n not in departed}
+            self.served = {n: count for n, count in self.served.items() if n not in departed}
             unfit = (*self.unfit, *(name for name in died if name not in self.proven))
             self.unfit = list(dict.fromkeys(unfit))[-_MAX_UNFIT:]
             self.proven -= departed

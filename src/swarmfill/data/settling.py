@@ -29,6 +29,8 @@ class Settlement:
         """How many it has traced to a bad batch."""
         self.held: Collection[str] = ()
         """The workers that are held back. They are no witnesses, and may stay so to the end."""
+        self.young: list[str] = []
+        """The workers whose leases have ended, and that had been through few."""
 
     @property
     def awaits_workers(self) -> bool:
@@ -101,7 +103,7 @@ class Settlement:
         pool, update = self._pool, self._update
         missing = [span for span in pool.quarantine if span.record.missing]
         others = [span for span in pool.quarantine if not span.record.missing]
-        terms = update, absent, hung, pool.step, pool.order.seed
+        terms = update, absent, hung, pool.step, pool.order.seed, self.young
         judged = pool.health.count_deaths([*lent, *missing], *terms)
         pool.set_size(size := update.size - len(update.departed))
         pool.quarantine = []

@@ -56,6 +56,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What those deaths count for."""
     counted: int = 0
     """How many of them are also in the group's count of deaths."""
+    unlucky: int = 0
+    """How many of them count for nothing, since they were early deaths in a spell of such."""
     spared: bool = False
     """There is so much against it that the last worker does not get it."""
     raised: bool = False
