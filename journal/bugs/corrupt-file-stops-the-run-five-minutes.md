@@ -40,6 +40,18 @@ puts the whole epoch in the replicated state. It also needs a new kind of note, 
 
 Each batch that is passed over takes a step of the group, and the two cases look alike until the file is back. So going on saves the first case time, and costs the second a fifth of its training. It was not kept.
 
+**Tried a third time, by the kind of error,** in 044d1ffe. Storage that is away mostly raises `OSError`, and a ruined file mostly a decoder's error, so the loader did not wait for the second kind.
+But a file that is being copied again raises a decoder's error too. The run was again the one of 48,000 samples.
+
+| the file | as today | with no wait |
+| --- | --- | --- |
+| has 4,800 samples, and is ruined | 735 s | 432 s |
+| has 4,800, and is back after four minutes | 603 s, and nothing is lost | 432 s, and nothing is lost |
+| has 12,000, and is back after four minutes | 603 s, and nothing is lost | 540 s, and **3,808 sound samples are lost** |
+
+Only 1,024 batches can wait for their epoch's end, and an epoch may end sooner than the file comes back. So a wrong guess costs samples, and it was not kept.
+A program that knows a file to be ruined can already say so: it gives `None` for those samples, with `filters=True`.
+
 **When a corpus in shards meets it.** The real loader read shuffled blocks on a simulated clock, and one whole shard in its window was ruined. The probes are drawn within the failing source, so that source's size counts.
 
 | shards in the source | runs of five that waited 303 s |
