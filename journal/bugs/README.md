@@ -549,6 +549,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
+| 3 | [A closed job waits for a person if only holders have saved its handover](closed-job-ignores-its-holders-copy.md) | Open |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A forced worker in a closed job spun in silence beside another run](forced-worker-spins-beside-another-run.md) | Fixed |
@@ -566,7 +567,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A recovery whose origin had died held up the next one](reservation-outlives-its-origin.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
 | 3 | [A rescue file was given up when the first disk refused it](rescue-gives-up-after-the-first-disk.md) | Fixed |
-| 3 | [A run that holders carry waits for a founder behind NAT](carried-run-waits-for-a-hidden-founder.md) | Open |
+| 3 | [A run that holders carry waited for a founder behind NAT](carried-run-waits-for-a-hidden-founder.md) | Fixed |
 | 3 | [A sidecar outlived a trainer that died during a shortage](sidecar-outlives-its-trainer.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
 | 3 | [A standby could use a live worker's certificate](standby-shares-a-certificate.md) | Fixed |
@@ -683,6 +684,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
+| 1 | [Workers that lived for less than a lease made the sampler give up sound batches](short-lives-give-up-sound-batches.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
