@@ -4,12 +4,12 @@ Subject: Training. Rank 2. Fixed.
 
 **Found by** [a check of the sums under faults](../the-series-under-faults.md), by a model, once, on starved cores.
 
-**How it showed.** Of five workers, one shared a region with the leader, whose link became thin. The sound one lost 128 of its samples' shares in the parts.
+**How it showed.** Of five workers, one shared a region with the leader, whose link became thin. 128 of the sound one's samples never reached some of the parts.
 
 **Cause.** Its record shows four things in a row, in rounds of 24 syncs.
 
-1. The only late edge was between it and the leader, and the leader blamed the other end. It rested for 4 s, and for 16 more since the syncs were behind: 70 syncs.
-2. It then took its own uplink for thin, and offered in 3 of 17 syncs.
+1. The only late edge was between it and the leader, and the leader [blamed the other end](thin-leader-blames-its-neighbor.md). It rested for 4 s, and for 16 more since the syncs were behind: 70 syncs.
+2. It then counted in only 3 of 17 syncs, probably since it took its own uplink for thin.
 3. Its connections were reset. That was a second miss, so it rested for twice as long: 98 syncs, and some more to start its offers again.
 4. Some parts had then missed eight rounds, and a trainer with no sampler dropped work of that age.
 

@@ -238,7 +238,7 @@ class Attempts:
                     context.link_times.note(context.me.name, way, seconds, exchange.plan.length)
             if headway.summed:
                 context.summed = headway.summed
-                if exchange.contribution:
+                if (own := exchange.contribution) and (not own.slots or any(own.offers)):
                     context.link_times.sent_rate = headway.rate
                 self.holders |= context.topology.mask(context.me.name) if context.ranked else 0
 

@@ -1,0 +1,26 @@
+"""A sound member is neither named nor put to rest for what is no fault of its link."""
+
+from benchmarks.group import fault_table
+from benchmarks.group.streamed.run import streaming
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.blame import beside_a_hidden_joiner, named_within
+
+
+def test_a_member_does_not_rest_for_the_wait_that_a_joiner_behind_nat_has_caused():
+    assert beside_a_hidden_joiner(fails_after_s=0) <= {"w9"}
+
+
+def test_a_member_that_offers_nothing_is_not_taken_for_a_thin_link():
+    """As while it is held back. A real link shows only the rate of what it sends."""
+    with streaming([Host(f"w{n}", gbps=0.2) for n in range(4)], 2_000_000, 16, 0) as world:
+        world.timeline.run(3)
+        worker = world.workers[fault_table.victim(world)]
+        advanced, worker._consignor.uplink.first_sync = worker.node.advanced, 1000
+
+        def meter(exchange, said):
+            is_idle = exchange.contribution and not any(exchange.contribution.offers)
+            advanced(exchange, said._replace(rate=1000) if is_idle else said)
+
+        worker.node.advanced = meter
+        assert not named_within(world, 16)
+        assert worker.name not in world.ledger.contributors[-1][1]
