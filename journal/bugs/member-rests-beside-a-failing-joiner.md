@@ -19,4 +19,6 @@ Its record was not kept. The simulator shows the like if the joiner's streams fa
 
 Sparing whoever trails, or the 16 s at a first rest, would mend the rest. But truly slow links trail too, and trials of many at once are what [a large group](unequal-links-collapse-at-scale.md) can least afford. Neither was built.
 
-**Tests.** `tests/known/test_sums.py::test_a_member_that_a_failing_joiner_has_held_up_does_not_rest`, and for the first way `tests/lab/simulator/test_blame.py`
+**A joiner itself was blamed** in seed 48009285. It was the first behind a second NAT, and reached neither its parent nor its owners. The parent reported it as silent, and the leader did not read the report that the joiner had sent it directly. It does now, so those owners lose their stripes and the joiner counts.
+
+**Tests.** `tests/known/test_sums.py::test_a_member_that_a_failing_joiner_has_held_up_does_not_rest`, and for what is mended `tests/lab/simulator/test_blame.py`

@@ -4,6 +4,8 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.blame import beside_a_hidden_joiner, named_within
+from tests.lab.simulator.nats import labs
+from tests.lab.simulator.staging import contributors, take_steps, view
 
 
 def test_a_member_does_not_rest_for_the_wait_that_a_joiner_behind_nat_has_caused():
@@ -24,3 +26,12 @@ def test_a_member_that_offers_nothing_is_not_taken_for_a_thin_link():
         worker.node.advanced = meter
         assert not named_within(world, 16)
         assert worker.name not in world.ledger.contributors[-1][1]
+
+
+def test_a_joiner_that_reaches_neither_its_parent_nor_its_owners_is_not_taken_for_silent():
+    world = labs("A" * 11, striped=True)
+    world.join(Host("far", "a", nat="B"), ("w0",))
+    world.run_until(lambda: "far" in view(world).ranked, "it does not join")
+    first = view(world).step + 1
+    take_steps(world, 6)
+    assert all("far" in contributors(world, step) for step in range(first, first + 5))

@@ -109,6 +109,9 @@ class Tallies:
         view, me = context.view, context.me.name
         below = (name for name in (*direct, *context.children()) if name in view.ranked)
         reports, quiet = self._lacks_of(name for name in below if name != me)
+        # One that cannot reach its parent reports here, perhaps before this worker knows of that.
+        missing = (view.slots[rank] for rank in bits.ranks(awaited & quiet & ~attempts.holders))
+        reports = self._lacks_of(n for n in missing if n != me and context.confirms(n))[0] | reports
         lacks = {me: own} if (own := self._lack()) else {}
         for rank in bits.ranks(awaited):
             if report := reports.get(rank):
