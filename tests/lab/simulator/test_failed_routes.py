@@ -101,7 +101,7 @@ def test_a_member_does_not_ask_those_that_once_joined_beside_it_for_what_it_miss
         assert world.whole() and not view(world).slow_links
 
     take = Sharers.replace
-    assert_needs_its_rule(story, Sharers, "replace", lambda self, new: new and take(self, new))
+    assert_needs_its_rule(story, Sharers, "replace", lambda *given: given[1] and take(*given))
 
 
 @pytest.mark.parametrize("down_s", [0.9, 2.0, 5.0])
