@@ -1,5 +1,7 @@
 # Only an uplink that overflows its queue is paced
 
+[A window in both directions](slow-links-at-scale.md) has since replaced the pace. The sign of an overflow is still the one below.
+
 **Problem.** On separate machines, members whose links had little room resent as much as they delivered, and [training collapsed](bugs/unequal-links-collapse-at-scale.md).
 [Pacing every edge](separate-machines.md) cured that, but it hid the rates by which the shares are dealt.
 

@@ -180,7 +180,7 @@ Steps took 7 s, with up to six plans where there had been fourteen. **The lead c
 
 ## What stands in the way now
 
-- **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums, and the lead moved again and again. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known.
+- **Many slow links are worse than before.** They lost their stripes within 4 s, but a step then took up to 14 plans, each of which voided the sums, and the lead moved again and again. [The bug's entry](bugs/unequal-links-collapse-at-scale.md) has what is known, and [a later entry](slow-links-at-scale.md) has the causes and their repair.
 - **The first step after a cut takes 10 s,** which is most of the overlap.
 - **`commit` takes about 3% in a calm group.** It makes two passes over a part of a model that lies in host memory, which a GPU would do on the device. That alone misses the aim of 97%.
 - **A crowd of over 64 on a lone founder comes in two waves.** The second waits for 30 s with idle links, though the first holds parts that it could pass on. [More seats do not mend that](lone-founder.md#what-failed).
