@@ -1169,7 +1169,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
-| 3 | [Many links that slow down at once cost a large group a minute of slow training](unequal-links-collapse-at-scale.md) | Open |
+| 3 | [Many links that slow down at once cost one long step, and their members then rest in turn](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
 | 3 | [Two failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
