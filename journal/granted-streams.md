@@ -127,6 +127,28 @@ It had no control in that benchmark. In a later one b76a68b9 and 11b5ad0a altern
 That shows no regression, but its host withheld a fifth of the time or more in all runs but the first, so it cannot rule out a tenth. Both versions imported or wasted 4 to 8 states there.
 So a crowd that lacks cores also misses the aim for crossings by far, probably because late peers' claims are taken over. On eleven cores that others used too, nobody had joined after 17 s.
 
+## The lost region with cores to spare
+
+Slowing all clocks six times takes the cores out of the question. These ran `lost-region` in turn on eleven cores, at half its size and rates, with a bound of 2.40 s. The lab marked the runs with a star as limited by the machine.
+
+| | last join, s | over the bound | imports | on the wire, packed | training lost, s |
+| --- | --- | --- | --- | --- | --- |
+| 87b1b0e9 | 3.90, 4.42* | 1.63, 1.84* | 1.11, 1.32* | 0.89, 1.05* | 0.50, 1.14* |
+| b76a68b9 | 3.75* | 1.56* | 1.21* | 0.87* | 0.13* |
+| 0bdaed67 | 3.37, 3.34 | **1.40, 1.39** | 1.02, 1.04 | 0.81, 0.82 | 0.04, 0.01 |
+
+So there is no regression, and with enough cores the aim for crossings is met. The aim for time is not. It allows 0.48 s beyond the bound, for the first round trips and for the last parts to spread, and the joins take 0.95.
+
+## Other crowds
+
+Each ran once on eleven cores that others used too, so all were limited by the machine. All joined, and no promise was broken.
+
+| | median; p95, s | longest step, s | core-seconds for a join |
+| --- | --- | --- | --- |
+| `staggered`: 50 joins of 30 MB, 0.3 s apart, on links of 100 Mbit/s | 4.7; 8.5 | 0.93 | 2.5 |
+| twelve of `pile-up`, with the streaming job | 5.6; 6.2 | 1.1 | 2.9 |
+| twelve of `pile-up`, with a donor that dies silently | 9.1; 9.9 | 1.6 | 4.8 |
+
 ## On separate machines
 
 The question was whether the pile-up is slow anywhere but on shared cores. `benchmarks.crowd.pile_up` ran at a4f35e63, before the changes above, on 31 machines of 4 cores in one site.

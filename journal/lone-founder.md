@@ -60,7 +60,10 @@ So among 15 the second hop is a loss. Each hop waits in a queue that the pulls f
 There the founder sent 2.5 to 2.6 copies of the state in all three. These joiners outnumber the 40 parts, and why they import so much was not traced.
 
 **The limit is not reached.** The even links allow 9 to 12 s, if a joiner's uplink is as free as its downlink. But each joiner passes on an equal share of every update, whatever its link, so slow ones still make all the others hold their pulls.
-None of this has been timed on separate machines, nor with over 16 peers on real processes.
+
+On separate machines, 63 joined a founder with a state of 4.4 GB, once before the change and once after, on the same hosts. The founder sent 2.6 and then 1.65 copies of the state.
+Half were in after 43.9 and then 30.2 s, and the last after 47.6 and 32.8. But the first run's founder came up 10 s after its joiners had started, and other changes lay between the runs, so only about 4 s of that can be credited here.
+The start with syncs of 36 MB was not repeated on separate machines.
 
 ## What failed
 
