@@ -6,6 +6,7 @@ Subject: Views. Rank 4. Open.
 
 **How it shows.** The founder seats 64 joiners. The rest wait with idle links until one of those is a member, which took 30 s on good links and 80 s on poor ones. All of them then join, and none is refused.
 So a start takes about two pulls' time, where the links allow one. It does not happen in a group that has several members, or to the first 65 workers of a run.
+When a second crowd of 96 came just as the first was being admitted, one step took 6 to 13 s in three runs, and [28 s in one](../lone-founder.md#each-changes-gain). That was not traced, and has no test.
 
 **Cause.** A joiner needs a seat at a member for its description and its first view, although the first wave could give it every part.
 
