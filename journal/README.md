@@ -50,6 +50,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [What a crowd costs](crowd-costs.md). Six savings took the pile-up's p95 from about 8 s to 6.3, against an aim of 3.
 - [A start that is linear in the crowd](linear-start.md). A swarm's size follows the bytes, and a busy member passes newcomers on, so 1,000 real workers are in after 27 s.
 - [A donor grants its streams in the handshake](granted-streams.md). A storm of streams made the pile-up's longest step, which fell from over 2 s to about 1.
+- [A lone founder's link is shared by all its joiners](lone-founder.md). Its joiners share across regions, so it sends each update 1 to 1.7 times in place of about 4. More seats did not mend a start's two waves.
 
 ### Where the time goes
 
@@ -100,7 +101,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Links that are warm before a step needs them](warm-links.md). The next heads are known and their links warmed, so 45 joins under churn cost 0.2 s in place of 6.
 - [One lost stream](lost-streams.md). The receiver asks again on the main stream, so a silently lost connection costs one or two seconds. **Partly replaced** by [payload-streams.md](payload-streams.md).
 - [Large payloads on the native streams](payload-streams.md). Every large payload travels beside its message on the native streams, and a second kind of stream was deleted.
-- [Only an uplink that overflows its queue is paced](full-links.md). A member paces its own sums only after its uplink overflows, which took the time lost in one case from over 60% to 2%.
+- [Only an uplink that overflows its queue is paced](full-links.md). A member paced its own sums only after its uplink overflowed, which took the time lost in one case from over 60% to 2%. **Partly replaced** by [slow-links-at-scale.md](slow-links-at-scale.md).
+- [Many slow links among many members](slow-links-at-scale.md). A meter read 1.8 times too high, downlinks dropped heartbeats, and the lead followed each silence. On 160 machines, training beside such links rose from 73% to 91%, where a calm group had 92%.
 - [A donor's steps go before its blocks](steps-go-first.md). On a full uplink a donor sends no blocks while its sums have bytes to send, so 40 machines kept training through 28 joins.
 - [The links' handshakes are made in the native module](native-handshakes.md). A link fell from 7.2 to 1.9 ms, but over half of the old cost came from the host's preference for P-384.
 
