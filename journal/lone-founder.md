@@ -64,7 +64,8 @@ There the founder sent 2.5 to 2.6 copies of the state in all three. These joiner
 On separate machines, 63 joined a founder with a state of 4.4 GB, once before the change and once after, on the same hosts. The founder sent 2.6 and then 1.65 copies of the state.
 Half were in after 43.9 and then 30.2 s, and the last after 47.6 and 32.8. But the first run's founder came up 10 s after its joiners had started, and other changes lay between the runs, so only about 4 s of that can be credited here.
 **In the second run one step then took 28 s.** 96 more joiners came just as the 63 were being admitted. The founder's link was idle for 6 s of that step while it used two cores, and 29 of the 96 pulled again for lack of a witness.
-The cause was not traced, and it may be this change. The 96 were not a lone founder's crowd, but the 63 had more peers than before. The longest step was 13 s in the first run, and 6 or 7 s in two other starts without the change.
+They pulled at full speed from the new members for 12 s, and all links were then idle for 10 s while the sum waited. Why it waited was not traced.
+This change had little to act on then, since the 96 were not a lone founder's crowd and no update was made. It did make the two crowds coincide. The longest step was 13 s in the first run, and 6 or 7 s in two other starts without the change.
 All 159 were in after 81 s, against 124 to 155 s in those three.
 The start with syncs of 36 MB was not repeated on separate machines.
 
