@@ -11,6 +11,7 @@ import swarmfill
 from swarmfill import JoinRefused, NotReproducible, SwarmfillError, checkpoint
 from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
+from swarmfill.transfer.fetch import whole
 from tests.ports import free_address
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
 from tests.worker.rescue_files import folder as folder
@@ -210,6 +211,21 @@ def test_a_block_lets_no_undeclared_change_into_a_pulled_checkpoint(programs, tm
             if when == "inside":
                 raise KeyError
         state["teacher"][:2] += when == "after"
+        with pytest.raises(JoinRefused, match="has changed at step 2 with no update"):
+            checkpoint.pull(programs[1]._config, tmp_path / "pulled")
+
+
+def test_a_refused_pull_gives_its_usual_reason_and_not_its_last(programs, tmp_path, monkeypatch):
+    give_up = whole.Whole._give_up
+
+    def last_by_chance(join, choice, restart):
+        is_last = join._failures == whole.MAX_RETRIES
+        return give_up(join, choice, whole.Restart("it was late") if is_last else restart)
+
+    monkeypatch.setattr(whole.Whole, "_give_up", last_by_chance)
+    with programs[0].enter() as worker:
+        train(worker, 2)
+        programs[0].state["teacher"][:2] += 1
         with pytest.raises(JoinRefused, match="has changed at step 2 with no update"):
             checkpoint.pull(programs[1]._config, tmp_path / "pulled")
 

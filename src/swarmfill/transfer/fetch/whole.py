@@ -58,6 +58,8 @@ class Whole(Join):
         self._choice: Choice | None = None
         self._vote: Vote | None = None
         self._failures = self._misses = 0
+        self._reasons: list[str] = []
+        """Why each attempt that failed was given up."""
         self._chosen_at = now
         self._attached_at, self._lost_s = now, 0.0
         """When this attempt began to write, and the time lost in earlier ones or held back."""
@@ -256,8 +258,12 @@ class Whole(Join):
             self._lost_s += self.now - self._attached_at
         failed = bool(self._ledger.given or (vote and vote.split))
         self._failures, self._misses = self._failures + failed, self._misses + (not failed)
-        if self._failures > MAX_RETRIES or self._misses > _MAX_MISSES:
-            raise self._refusal(str(restart), may_pass=self._failures <= MAX_RETRIES)
+        self._reasons += [str(restart)] * failed
+        if self._failures > MAX_RETRIES:  # The last attempt may have ended by chance.
+            usual = max(reversed(self._reasons), key=self._reasons.count)
+            raise self._refusal(usual, may_pass=False)
+        if self._misses > _MAX_MISSES:
+            raise self._refusal(str(restart))
         self.roster.shunned |= restart.corrupt | (vote.dissenters if vote else set())
         self._thorough |= bool(vote and vote.split)
         cover.stalled |= {n for n, d in planner.donors.items() if d.stalled} if planner else set()
