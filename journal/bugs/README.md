@@ -336,6 +336,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A joiner waits for parts that later joiners are to fetch](joiner-waits-for-later-joiners.md) | Open |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
+| 4 | [A refused pull could give a reason that held only by chance](refused-pull-gives-a-chance-reason.md) | Fixed |
 | 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Fixed |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
 | 4 | [A wrong declaration of parts costs a joiner three pulls](healed-group-leaves-a-worker-out.md) | Open |
