@@ -5,8 +5,6 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.story import play
-from swarmfill.lab.simulator.violation import Violation
 
 
 def known(reason):
@@ -22,10 +20,3 @@ def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
             sound = world.workers.keys() - fault_table.black_hole_into(world)
             world.timeline.run(14)
             assert not any(world.workers[name].all_waits() for name in sound)
-
-
-@pytest.mark.xfail(
-    reason="A member that was cut off goes on resting.", strict=True, raises=Violation
-)
-def test_a_member_that_a_voter_reaches_counts_again_while_routes_fail():
-    play(46017198)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from swarmfill.group.catchup.sharing import Sharers
 from swarmfill.group.leader import detours, proposer
 from swarmfill.group.leader.deadlines import Deadlines, Overdue
 from swarmfill.group.leader.eviction import Inquiry
@@ -89,6 +90,18 @@ def test_witnesses_in_the_leaders_own_region_do_not_get_another_evicted():
 
     pick = Inquiry._pick_witnesses
     assert_needs_its_rule(story, Inquiry, "_pick_witnesses", lambda self: pick(self)[:2])
+
+
+@pytest.mark.parametrize("regions", ["ccccbba", "aaaabbc"])
+def test_a_member_does_not_ask_those_that_once_joined_beside_it_for_what_it_missed(regions):
+    def story():
+        world = seated(regions, striped=True, gives_early=True, sliced=True)
+        cut(world, "ac")
+        world.timeline.run(7)
+        assert world.whole() and not view(world).slow_links
+
+    take = Sharers.replace
+    assert_needs_its_rule(story, Sharers, "replace", lambda self, new: new and take(self, new))
 
 
 @pytest.mark.parametrize("down_s", [0.9, 2.0, 5.0])

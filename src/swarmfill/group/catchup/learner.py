@@ -334,6 +334,8 @@ class Follower:
         if settles or view.members is not self._members:
             self._is_settled |= settles
             self._add_members()
+        if self._is_settled and context.ranked:  # Those that pulled beside it may be long gone.
+            self.fetcher.sharers.replace(())
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
         spare = self._width
