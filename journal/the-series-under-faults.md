@@ -39,7 +39,7 @@ The judge found all 27 violations that were forged into one of those records.
 | After a cut had healed, two members trailed for 30 s. | Fixed in 541315c7, and by the next. |
 | [A stream that only its sender saw end slowed every step.](bugs/half-open-stream-slows-every-step.md) | Fixed. |
 | After a handover that holders carried, the run waited for a founder behind NAT, beside trainers that could have founded. | [Open.](bugs/carried-run-waits-for-a-hidden-founder.md) |
-| Without a sampler, a sound worker was named slow beside a thin leader, rested again after a reset, and missed eight rounds. Its work of those was dropped, as the manual says. | Seen once, at 2d42818e, on starved cores. It was not traced. |
+| Without a sampler, a sound worker was named slow beside a thin leader, rested again after a reset, and missed eight rounds. Its work of those was dropped, as the manual says. | Seen once, at 2d42818e, on starved cores. [Such work now counts.](bugs/old-work-is-dropped.md) |
 
 **The fix of the streams,** in two pairs of runs side by side, with 21 to 27 resets in each. The second pair had two workers behind NAT.
 

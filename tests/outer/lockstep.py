@@ -26,7 +26,7 @@ class Lockstep(Group):
         self.players = {}
         self.join(*names)
 
-    def sync(self, going=(), paused=(), left_out=()):
+    def sync(self, going=(), paused=(), left_out=(), absent=()):
         """`going` has each farewell, or None for a death. Gives those whose offers counted."""
         self.players = {name: each for name, each in self.players.items() if name not in going}
         due = self.state.schedule.step_after(self.state.syncs + 1)
@@ -36,7 +36,8 @@ class Lockstep(Group):
                 if each.waits or each.books.position >= due:
                     break
             each.give()
-        outcome = self.decide(self.players.values(), going, left_out=left_out)
+        givers = [each for name, each in self.players.items() if name not in absent]
+        outcome = self.decide(givers, going, left_out=left_out)
         for each in self.players.values():
             each.apply()
             each.pass_on()

@@ -9,7 +9,7 @@ import pytest
 
 from swarmfill import Sampler
 from swarmfill.data import parts, resuming
-from swarmfill.outer import books
+from swarmfill.outer import books, offers
 from swarmfill.outer.books import Books
 from swarmfill.outer.header import Header
 from swarmfill.outer.outbox import Outbox
@@ -142,6 +142,32 @@ def test_work_is_pending_while_it_is_on_its_way_back_from_a_missed_sync():
     late.box.tell(late.box.header._replace(pending=False), True, late.books.unsent)
     late.books.merge()
     assert late.books.has_unsent and late.box.draft(1, True, False)[0].pending
+
+
+def left_out_for(rounds, step_size=1):
+    """Gives the work of `c` that never counts after that, and those that are held back."""
+    group, held = Lockstep(None, "abc"), set()
+    for _ in range(3 * 4):
+        group.sync()
+    group.step_size = lambda each, _: step_size if each.name == "c" else 1
+    for _ in range(rounds * 4):
+        assert group.sync(absent="c") == {"a", "b"}
+    trained, group.step_size = group.players["c"].trained, lambda *_: 1
+    for _ in range(3 * 4):
+        group.sync()
+        held |= group.state.memory.held
+    return trained & ~group.in_every_weight(), held
+
+
+@pytest.mark.parametrize("rounds", [7, 9, 100])
+def test_work_counts_however_long_the_syncs_have_gone_without_it(rounds):
+    assert left_out_for(rounds) == (0, set())
+
+
+def test_a_long_absence_does_not_excuse_a_wild_offer(monkeypatch):
+    assert left_out_for(100, step_size=20)[1] == {"c"}
+    monkeypatch.setattr(offers, "_MOST_ROUNDS_EXCUSED", 1000)
+    assert not left_out_for(100, step_size=20)[1]
 
 
 def test_a_drain_that_was_called_off_does_not_end_the_next():

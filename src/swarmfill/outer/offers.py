@@ -21,6 +21,10 @@ from swarmfill.outer.weighing import weight_of_offer
 T = TypeVar("T")
 """A tensor."""
 
+_MOST_ROUNDS_EXCUSED = 8
+"""An offer may be larger for having more steps, up to those of so many rounds. A sound one grows
+with about their root, so a longer absence would only make room for a wild one."""
+
 
 class Work(NamedTuple):
     """The steps that a part has been through and has yet to offer."""
@@ -113,7 +117,8 @@ class Offers(Generic[T]):
         if not (staged and offer) or staged.spoiled:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
-        claim = self._history.claim(part, Offered(offer.size, work.moves), work.excuse.size)
+        steps = min(work.moves, _MOST_ROUNDS_EXCUSED * self._schedule.inner_steps)
+        claim = self._history.claim(part, Offered(offer.size, steps), work.excuse.size)
         held, deferred = memory.holds(self._name, claim.life), memory.defers(self._name, claim.life)
         self.are_plain &= not (held or deferred)
         if offer.size and (deferred or (held and self._dealt)):

@@ -14,7 +14,6 @@ from typing import Generic
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
-from swarmfill.outer.dealer import MOST_ROUNDS_OWED
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.offers import Offers, Staged, T, Work
 from swarmfill.outer.outcome import Outcome, Sync
@@ -203,14 +202,12 @@ class Outbox(Generic[T]):
     def applying(self) -> Collection[int]:
         """Comes before `apply`, and gives the syncs whose work is dropped if they are missed.
 
-        With a sampler there are none. Without one, the trainer drops what is too large, not finite
-        or very old, and takes the group's weights for that part.
+        With a sampler there are none. Without one, the trainer drops what is too large or not
+        finite, and takes the group's weights for that part. It keeps sound work of any age, since
+        the syncs may have gone without it by a wrong guess. See journal/bugs/old-work-is-dropped.md.
         """
-        most_steps = MOST_ROUNDS_OWED * self._schedule.inner_steps
         coming = range(self.news.syncs, self.news.syncs + self._schedule.parts)
-        unfit = {
-            n for n, each in self.staged.items() if each.spoiled or each.work.steps > most_steps
-        }
+        unfit = {sync for sync, each in self.staged.items() if each.spoiled}
         self._dropped = () if self.lease else coming if self._is_held else unfit
         return self._dropped
 

@@ -11,9 +11,11 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits
 from swarmfill.group.allreduce.tallies import Tallies
+from swarmfill.group.events import Handover, Stage
 from swarmfill.group.leader import deadlines, detours, remedies
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
+from swarmfill.group.leader.handover import Closing
 from swarmfill.group.leader.latecomers import Latecomers
 from swarmfill.group.leader.remedies import Remedies
 from swarmfill.group.members.reachability import Knocker
@@ -316,6 +318,21 @@ def test_all_count_again_once_the_fault_is_mended(fault, owner, name, mutant):
             assert not (view(world).slow_links or view(world).apart)
 
     assert_needs_its_rule(story, owner, name, mutant)
+
+
+def test_a_rest_does_not_outlast_the_drain_of_a_handover(monkeypatch):
+    """A drain waits 5 s for a member that misses the sums."""
+    ask = Closing.ask  # These trainers would have nothing to drain.
+    monkeypatch.setattr(Closing, "ask", lambda *a: a[1].stage is Stage.DRAINING and ask(*a))
+    with run("abc" * 2, overlap=33) as world:
+        (name,) = fault_table.stop_and_go(world)
+        for is_resting in True, False, True, False, True:  # Each rest is twice the last.
+            world.run_until(lambda r=is_resting: (name in view(world).resting) == r, "no trial")
+        world.pause = lambda *_: None
+        world.timeline.run(2)
+        world.workers["w0"].sidecar.submit(Handover(("w0",), 60, 8))
+        world.timeline.run(3)
+        assert name in last_syncs(world, 1)[0]
 
 
 def test_a_new_leader_does_not_have_to_find_a_black_hole_again():

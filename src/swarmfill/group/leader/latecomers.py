@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from swarmfill.group.context import Context
+from swarmfill.group.events import Stage
 
 _MISSES, _DELAYS = 2, 3
 """A member is named once so many steps have gone without it, or so many in a row have waited."""
@@ -69,6 +70,8 @@ class _Record:
     """Those of them that were not cut short. The fault has outlasted only these."""
     on_time: int = 0
     rests_until: float = 0.0
+    stage: Stage = Stage.NONE
+    """When its rest began. A handover's drain is the last chance for its unsent work."""
 
 
 class Latecomers:
@@ -162,7 +165,8 @@ class Latecomers:
         for name in view.resting:
             record = self._records[name]
             record.rests_until = record.rests_until or now + least_s  # Another leader's.
-            if now >= record.rests_until + is_behind * _CATCHING_UP_S and self._keeps_up(name):
+            is_over = now >= record.rests_until + is_behind * _CATCHING_UP_S
+            if (is_over or record.stage < view.stage) and self._keeps_up(name):
                 links[name], record.rests_until = False, 0.0
                 record.served += 1
         return links
@@ -197,6 +201,7 @@ class Latecomers:
     def _rest(self, name: str, late_s: float, is_overlapped: bool) -> None:
         record = self._records[name]
         record.misses = record.delays = 0
+        record.stage = self._context.view.stage
         factor = 1 << min(record.served, _MOST_DOUBLINGS)
         if is_overlapped:
             rest_s = min(_OVERLAPPED_REST_S * factor, _LONGEST_OVERLAPPED_REST_S)
