@@ -46,8 +46,8 @@ class Drag:
         self.is_last, self._looked_at = is_last, now
 
     def end_step(self, took_s: float, period_s: float, owning_s: float) -> None:
-        """`owning_s` is how long most members waited for the leader as their only owner."""
-        waited_s, self._waited_s = self._waited_s + owning_s, 0.0
+        """`owning_s` is how long several members waited for the leader's stripes alone."""
+        waited_s, self._waited_s = self._waited_s + owning_s * bool(period_s), 0.0
         is_slight = not period_s and waited_s < _LEAST_WAIT_S
         lost_s = 0.0 if is_slight else max(min(waited_s, took_s - period_s), 0.0)
         self._lost_s = self._lost_s * math.exp(-took_s / _LATELY_S) + lost_s
