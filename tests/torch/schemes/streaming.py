@@ -93,8 +93,14 @@ def wait_for(condition):
 
 
 def assert_equal_states(*trainers):
-    first, *others = (replicated(trainer.replica.state) for trainer in trainers)
-    assert all(other == first for other in others)
+    """After the data's end, the group takes empty steps until all have left. Those change only the
+    books, for example by striking out whoever has left, so the books are compared step by step."""
+    replicas = [trainer.replica for trainer in trainers]
+    states, books = [replicated(each.state) for each in replicas], {}
+    have_finished = all(each.finished() for each in replicas)
+    for replica, (tensors, values, data) in zip(replicas, states, strict=True):
+        assert (tensors, data) == (states[0][0], states[0][2])
+        assert books.setdefault(replica._core.step if have_finished else None, values) == values
 
 
 def record_steps_of_syncs(monkeypatch):
