@@ -889,6 +889,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
 | 3 | [An optimizer's step that found no memory ended its worker](optimizer-without-memory-ends-the-worker.md) | Fixed |
 | 3 | [Bad batches that come last in the data take up to 160 tries each](last-bad-batches-take-long.md) | Limit |
+| 3 | [Joiners that enter one step after another can put the same sync off again and again](trickle-of-joiners-puts-a-sync-off.md) | Open |
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
