@@ -15,5 +15,8 @@ On the same 160 machines, training in that minute rose from 72.6% to 91.4%, wher
 
 **What remains.** The step that meets the slowdown takes 3 to 7 s. The overlap hides most of that, unless it is already spent: one such run trained for 79%. While the group is behind, slow members rest in turn, so 11 to 18% of the group's offers wait for a later sync.
 
+On one machine, eight workers with cards of 1 to 25 Gbit/s and syncs of 36 MB had 77 to 88% of their offers count in their own sync, where 87b1b0e9 had all. Both trained for 98%.
+[On 160 starved machines](../last-machines.md), a group trained for 75% with no fault and 72% beside the slow links. Members that were too slow were planned in and left out again in step after step.
+
 **Tests.** The fixes are tested in `tests/group/test_link_meter.py`, `tests/group/test_exchange.py`, `tests/lab/simulator/test_slow_links.py` and the two `test_tight_links.py`. None uses a real dropping queue.
 `tests/known/test_group.py::test_links_that_slow_down_together_and_still_suffice_cost_one_sum_at_most` is expected to fail. It shows the one long sum.
