@@ -3,7 +3,7 @@
 ## The problem
 
 [The early pull](early-pull.md) had missed most of its targets, and on [160 machines](where-the-time-goes.md) a lone join took 41 s where its link needed 30.
-This entry traces each gap, and says what closed it or what stands in the way. [The manual](../docs/benchmarks.md#the-real-job) has the figures and their commands.
+This entry traces each gap, and says what closed it or what stands in the way. `git show fd82cc14:docs/benchmarks.md` has its figures and their commands, and [the manual](../docs/benchmarks.md#the-real-job) has later ones.
 
 *Quiet* runs had 32 cores to themselves, and are single runs. *Busy* runs had three cores of a loaded machine, and alternated. The *model* is the planner on the links of `tests/transfer/links.py`.
 

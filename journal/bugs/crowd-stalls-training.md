@@ -9,7 +9,7 @@ and cost 4.6 to 4.9 s of training in all. At 8fad8a0 they took 4 s, and cost 1 s
 
 **Tried.** [Six changes](../crowd-costs.md#where-the-time-goes) that save CPU gained about a fifth together, and [five more](../granted-streams.md#what-failed) nothing.
 
-**Now.** On 32 shared cores the longest step takes 0.9 to 1.0 s. [The benchmarks](../../docs/benchmarks.md#joins-of-300-mb) have the figures, and [the journal](../granted-streams.md#the-limit-of-one-machine) has the limit.
+**Now.** On 32 shared cores the longest step takes 0.9 to 1.1 s. [The benchmarks](../../docs/benchmarks.md#crowds) have the figures, and [the journal](../granted-streams.md#the-limit-of-one-machine) has the limit.
 In one run 40 all joined, in 13.4 s, and cost 11.3 s. Earlier, on a busy host, none of 40 had joined when the run ended after 18 s.
 On 160 separate machines, 40 joiners behind one link cost no training while the syncs were small. With syncs that filled 40% of the links, training fell to 52% for two minutes around 25 joins.
 
