@@ -369,3 +369,7 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 | `test_streaming_joins`, the joiner's first offer | The founder commits once before its hashes are counted. | It holds. That commit now hashes the frozen weights with or without a joiner, and the bound on what the join makes it hash is the same. |
 | The simulator's judge, a last trainer's stop | It is counted as an excuse even if an earlier audit has named that worker. | It holds. That stop passed before too, uncounted. The run is now marked as tied, as for a worker that was never named, and a new test has both cases. |
 | `known/test_states`, a joiner and later ones | It has another seed. | It holds. The old seed's story had changed, and no longer showed the bug. |
+| `known/test_sums`, a member that goes on resting | The expected failure became a story in `test_failed_routes`, with a mutant. | It holds. The old seed, 46017198, passes unchanged, and the story allows only 7 s. |
+| `test_exchange`, the limit on an overflowing link | It reads the needed rate that the window is sized for, where it read a pace of 1.5 times that. | It holds, since the pace is gone. All five cases are still exact. |
+| `known/test_handovers`, a founder behind NAT | It passes, and has moved to `start/test_carried`. | It holds, and the fleet's judge now asks for a start with no person in one more case. |
+| `test_link_meter`, `outer/lockstep`, the mutant of the sharers | They follow a renamed field or a new argument. | No limit, seed or workload changed. |
