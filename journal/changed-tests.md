@@ -373,3 +373,4 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 | `test_exchange`, the limit on an overflowing link | It reads the needed rate that the window is sized for, where it read a pace of 1.5 times that. | It holds, since the pace is gone. All five cases are still exact. |
 | `known/test_handovers`, a founder behind NAT | It passes, and has moved to `start/test_carried`. | It holds, and the fleet's judge now asks for a start with no person in one more case. |
 | `test_link_meter`, `outer/lockstep`, the mutant of the sharers | They follow a renamed field or a new argument. | No limit, seed or workload changed. |
+| `assert_equal_states` in `torch/schemes/streaming` | Once the data has ended, plain values are compared only between workers that left at the same step. | It holds, since the empty steps change the books, and the tensors are still compared among all. It is weaker in one way: a worker that left alone at its step has its plain values compared with nobody's. |
