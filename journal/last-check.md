@@ -42,7 +42,7 @@ With one fault at a time, the longest gap between steps was 0.8 s for a death or
 | Five workers saved to a bucket at once. The late one got its own manifest's URL, which was gone within a second, once later steps had been saved. | This is the violation. The current checkpoint was later and sound, and such a URL [lasts no longer by design](bugs/saved-url-is-already-deleted.md). |
 | When all trainers had died beside a standby and a holder, their replacements were refused after 10 s, and did not wait for `recover`. | It was not traced. They joined at their next try. |
 | Before that commit: a member that rests has no vote, so five members had three voters, and two deaths stopped the run. | The guarantees now say so. |
-| Before that commit: a worker that was held back was named as a slow link, three times in 340 s. | 0a18d38c changed that. In the last check, no member was named without a fault in the ten seconds before. |
+| Before that commit: a worker that was held back was named as a slow link, three times in 340 s. | 0a18d38c changed that. In the small streaming job, which has such a worker, no member was then named without a fault in the ten seconds before. |
 | At ca3b87de, one step waited 35 s for its update to spread, 26 s of it after every fault had ended. It followed three slow links, a death and a cut link, during a handover's drain, on starved cores. | **It was seen once, and not traced.** It did not recur in three short runs with slow links, or in the last check. |
 | At f23db18d, one link near the needed rate made the other trainers wait 4.9 s. | [A fault in stripes can cost over 3 s.](bugs/one-fault-stalls-stripes.md) |
 
