@@ -191,7 +191,8 @@ class Line:
         (number, shard, version, step), size = shipment.label, len(shipment.data)
         sink, source = cast("tuple[Sink, int]", self._sink)
         bits, receipt = shipment.data[: len(shipment.bits)], shipment.data[len(shipment.bits) :]
-        if bits != shipment.bits or not self._world.checker.parts.covers(receipt, step):
+        parts = self._world.checker.parts
+        if bits != shipment.bits or not parts.covers(receipt, step, self.address):
             raise Violation(f"{self.name} sends other bytes than its copy of step {step}")
         self._shipped.append(shipment.serial)
         self._count(wire_bytes=shipment.sent_bytes or 1)

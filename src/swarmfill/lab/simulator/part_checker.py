@@ -80,10 +80,17 @@ class PartChecker:
         self._runs += [run] * (run not in self._runs)
         return _RECEIPT.pack(step, part, self._runs.index(run))
 
-    def covers(self, receipt: memoryview, step: int) -> bool:
-        """Whether that copy may be sent as one of this step."""
-        version, part, run = _RECEIPT.unpack_from(receipt)
-        return self._is_same(self._runs[run], part, version, step)
+    def covers(self, receipt: memoryview, step: int, sender: str) -> bool:
+        """Whether that copy may be sent as one of this step. It outlasts a recovery if the new run
+        has the same history up to its version."""
+        version, part, number = _RECEIPT.unpack_from(receipt)
+        run = self._runs[number]
+        if self._is_same(run, part, version, step):
+            return True
+        present = self._world.workers[sender].life.run or run
+        old, new = self._histories[run].payloads, self._histories[present].payloads
+        is_shared = all(n in old and old[n] == new.get(n) for n in range(1, version + 1))
+        return is_shared and self._is_same(present, part, version, step)
 
     def _is_same(self, run: bytes, part: int, first: int, last: int) -> bool:
         """Whether the program has said that no update between the two steps touches the part."""
