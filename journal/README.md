@@ -261,6 +261,9 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Workers on separate machines](separate-machines.md). 160 machines trained for 97% of the time on equal links, and for 56 to 88% in the 80 s after 30 links slowed.
 - [Whether memory stays flat](flat-memory.md). Memory did not grow over 36,601 steps and 479 starts of a joiner, with a small state.
 - [The verdicts on leads](leads.md). It gives the verdict on each suspicion of a loss that the independent tests had no time for.
+- [The promises of 0.6.0](promises.md). Of the manual's 239, the loads check 47 whole and 64 in part, and the rest are named as unchecked.
+- [The last check of 0.6.0](last-check.md). Five runs of 30 minutes under 1,909 faults lost and doubled nothing. One rule broke once, on the URL of a late save.
+- [The release on separate machines](last-machines.md). On 160 starved machines it trained for 69 to 79%, with or without a fault, and 1,000 workers were in within 30 s.
 - [Upgrading to 0.6.0, and installing it](last-upgrade.md). Live runs of two releases were handed over with no sample lost or repeated, and what six earlier commits wrote opened whole. The README's loop had lacked its imports.
 
 ### Benchmarks
