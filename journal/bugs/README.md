@@ -1173,7 +1173,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
 | 3 | [Many links that slow down at once cost one long step, and their members then rest in turn](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
-| 3 | [Two failures were each seen once, and never traced](failures-seen-once.md) | Open |
+| 3 | [Five failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
