@@ -263,6 +263,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The verdicts on leads](leads.md). It gives the verdict on each suspicion of a loss that the independent tests had no time for.
 - [The promises of 0.6.0](promises.md). Of the manual's 239, the loads check 47 whole and 64 in part, and the rest are named as unchecked.
 - [The last check of 0.6.0](last-check.md). Five runs of 30 minutes under 1,909 faults lost and doubled nothing. One rule broke once, on the URL of a late save.
+- [The programs of earlier bugs, run on 0.6.0](last-programs.md). 394 of 398 pass, with no loss or wrong answer. Two fail by design, and two miss bounds on time.
 - [The release on separate machines](last-machines.md). On 160 starved machines it trained for 69 to 79%, with or without a fault, and 1,000 workers were in within 30 s.
 - [Upgrading to 0.6.0, and installing it](last-upgrade.md). Live runs of two releases were handed over with no sample lost or repeated, and what six earlier commits wrote opened whole. The README's loop had lacked its imports.
 

@@ -63,6 +63,13 @@ Violations were then forged into three of these records, and the judges found al
 - The large streaming job's first start was given up by the operator after 15 s, before any step, and it was started again with the same seed.
 - Holders seemed to grow by 1 GB for each checkpoint. That was the client, which restored each file in the holder's process. Without that, a holder stayed at 1.4 GB through seven saves.
 
+## Fresh seeds
+
+The simulator played the 20,000 seeds from 49,000,000 at fd82cc14, and 19,999 kept every promise. In 49011380 the judge was wrong: a donor sent the right bytes of a part that had not changed since before a recovery. The judge was mended, and the seed passes.
+Of 7,524 runs that had a wrong state, the judge excused 670 that stopped or asked, and 383 that went on in silence. In 226 of those, no right copy was alive.
+
+The 20,000 seeds from 47,000,000 and 48,000,000 had four failures at 11b5ad0a. One was the judge's, and two were faults that are fixed, one of which [stopped the run](bugs/stranded-member-holds-up-a-tie.md). The fourth is [a join that takes 0.2 s too long](bugs/joiner-waits-for-later-joiners.md), which is open.
+
 ## What was not checked
 
 Several ranks, GPUs, `Replica`, plain DiLoCo, the connectors, revocations, a change of release, full disks, budgets, more than 13 machines, and the times of joins and of faults under streaming.

@@ -21,8 +21,8 @@ One more older program times private modules that are gone, and was not run. Sev
 | --- | --- | --- | --- | --- |
 | `late_note_is_lost` | A late gradient's note reaches everybody. | It does not. | The same | [No design can promise that](bugs/late-note-is-lost.md). |
 | `quantized_base_is_refused` | A frozen base in four bits trains. | It is refused by name. | Refused | It was not planned. |
-| `cubic_windows_close` | Over 80 ms, a sync of 2 MB every 12 s takes at most 1.3 times as long with CUBIC as with BBR. | 322 to 324 ms against 216 to 231, in all three runs | 318 against 226, and 173 against 219 | Not traced. The difference is about one round trip. At 11b5ad0a it passed once, with 223 against 260. |
-| `narrow_uplinks_during_join` | A pull of 30 s over uplinks of 40 Mbit/s costs the group under 1 s. | It cost 1.0 s, and alone 1.7 and 1.3. No gradient was lost. | Alone, in turn with those, 2.5 and 0.0 s | Not traced. On busier cores this release lost 2.7 to 6.0 s and 87b1b0e9 3.3 and 4.8, so it depends on the load. It has not run on idle cores. |
+| `cubic_windows_close` | Over 80 ms, a sync of 2 MB every 12 s takes at most 1.3 times as long with CUBIC as with BBR. | 322 to 324 ms against 216 to 231, in all three runs | 318 against 226, and 173 against 219 | Not traced. The difference is about one round trip, and is the same on idle cores. At 11b5ad0a it passed once, with 223 against 260. |
+| `narrow_uplinks_during_join` | A pull of 30 s over uplinks of 40 Mbit/s costs the group under 1 s. | It cost 1.0 s, and alone 1.7 and 1.3. No gradient was lost. | Alone, in turn with those, 2.5 and 0.0 s | Not traced. On busier cores this release lost 2.7 to 6.0 s and 87b1b0e9 3.3 and 4.8, so it depends on the load. On idle cores it lost 0.8 and 1.6 s. |
 
 ## What the first pass found
 
