@@ -37,6 +37,14 @@ Nobody was refused or pulled again. Of the 119 workers that were left, 118 ended
 - **[Eight late joiners put one sync off eight times](bugs/trickle-of-joiners-puts-a-sync-off.md),** which stopped every trainer for 34 s. The one long sum of the earlier start did not come again, and the longest took 11 s.
 - **The start took nearly three times its limit.** The founder's link carried 2.2 Gbit/s, and [the second wave](bugs/crowd-on-a-founder-comes-in-waves.md) had no donors until 103 s.
 
+## Syncs of 36 MB
+
+The same model with 40 parts ran once on 16 machines, at fd82cc14. Its syncs need 1.43 Gbit/s on average, and plain TCP brought these machines 0.81 to 3.67, with a median of 1.58. So a larger group would have had no room.
+Fifteen joiners were members 87, 94 and 120 s after their start (half, 90%, last), of which they waited 18 s for the founder. [On faster machines before the fix](where-the-time-goes.md#syncs-of-the-real-size), it was 111 to 155 s.
+
+For the next two minutes the group trained for 86.8% of the time, and `commit` took 5.4%. A worker's own work was in 90.9% of the merges. The links were sending for 72% of the time.
+Fifteen ended at step 580 with equal states. One skipped from 575 to 581, as a worker that is behind does, so it could not be compared and the report failed on that.
+
 ## 1,000 workers
 
 [The method](granted-streams.md) was as before, on 40 machines of 4 cores, with 2% replaced each minute. The first run trained for half the time, where 92865901 had trained for 99.9% on other hosts.
