@@ -59,7 +59,6 @@ At c240ceee the leader took 37 to 43 ms, and the busiest other member 12.6 to 14
 ## What was not timed again
 
 `git show fd82cc14:docs/benchmarks.md` has the earlier figures with their methods, and `git show 0d356107:docs/benchmarks.md` and `git show 1888eee:docs/benchmarks.md` have older ones.
-No group had syncs of 36 MB on separate machines in these runs.
 A sync of a hundredth of Llama 7B last took 85 to 95 ms of one core with AVX-512, and 117 to 127 ms with AVX2 (`benchmarks/group/sync.py`). `make bench` fails if it takes over 400 ms, which is the time between two syncs.
 
 These targets were missed when they were last measured:
