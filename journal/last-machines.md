@@ -48,17 +48,17 @@ Fifteen ended at step 580 with equal states. One skipped from 575 to 581, as a w
 ## 1,000 workers
 
 [The method](granted-streams.md) was as before, on 40 machines of 4 cores, with 2% replaced each minute. The first run trained for half the time, where 92865901 had trained for 99.9% on other hosts.
-So the code from before this release's last changes, be553f60, took turns with it on the same machines. Their hosts withheld about a tenth of all cores, and over a third on the worst machines.
+So the code from before this release's last changes, 11b5ad0a, took turns with it on the same machines. Their hosts withheld about a tenth of all cores, and over a third on the worst machines.
 
 | code, in the order run | all are members, s | all have counted, s | training afterwards | `status`, s |
 | --- | ---: | ---: | ---: | ---: |
 | fd82cc14 | 26.1 | 30.0 | 50.6% | 1.7 to 4.0 |
-| be553f60 | 28.6 | 30.3 | 73.3% | 1.6 to 2.3 |
+| 11b5ad0a | 28.6 | 30.3 | 73.3% | 1.6 to 2.3 |
 | fd82cc14 | 29.8 | 32.2 | 55.8% | 1.6 to 2.5 |
 | fd82cc14 | 26.2 | 29.6 | 54.7% | 1.8 to 2.9 |
-| be553f60 | 27.9 | 31.4 | 48.3% | 1.7 to 2.3 |
+| 11b5ad0a | 27.9 | 31.4 | 48.3% | 1.7 to 2.3 |
 | fd82cc14 | 25.8 | 27.6 | 68.8% | 1.6 to 2.2 |
-| be553f60 | 23.5 | 25.0 | 59.6% | 2.1 to 2.9 |
+| 11b5ad0a | 23.5 | 25.0 | 59.6% | 2.1 to 2.9 |
 
 No worker failed, and each compared step had one state. The two cannot be told apart. These workers use the core API, whose step waits for the slowest of them, so one starved machine sets the pace. **The target of 95% was met on the earlier hosts and is missed on these.**
-We did not run 92865901 here, so a slowdown between it and be553f60 is not ruled out. With all 1,000 reports, `status` took 1.6 to 2.4 s, and it took longest when members did not answer.
+We did not run 92865901 here, so a slowdown between it and 11b5ad0a is not ruled out. With all 1,000 reports, `status` took 1.6 to 2.4 s, and it took longest when members did not answer.
