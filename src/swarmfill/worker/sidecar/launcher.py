@@ -133,12 +133,12 @@ class Launcher:
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         revoked, patience_s = tuple(revocation.restored), shortage.PATIENCE_S
         who = credentials.name, credentials.role, credentials.instance
-        terms = *who, unit, self.address, _log_level(), revoked, patience_s, is_early
+        terms = *who, unit, self.address, _log_levels(), revoked, patience_s, is_early
         self.tell(pipe.Start(settings, *terms))
 
     def call(self) -> None:
         """The program has taken over an early worker, and may have set up its logging since."""
-        self.tell(pipe.Called(_log_level()))
+        self.tell(pipe.Called(_log_levels()))
 
     def tell(self, message: events.Event) -> None:
         """From any thread. If the sidecar is dead, the next `receive` says so."""
@@ -373,8 +373,14 @@ class Launcher:
                 self._uncrowded.set()
 
 
-def _log_level() -> int:
-    return logging.getLogger("swarmfill").getEffectiveLevel()
+def _log_levels() -> dict[str, int]:
+    """By logger, for the sidecar's own. The root's name is empty."""
+    known = [*logging.root.manager.loggerDict.items()]
+    return {"": logging.getLogger("swarmfill").getEffectiveLevel()} | {
+        name: logger.level
+        for name, logger in known
+        if name.startswith("swarmfill.") and isinstance(logger, logging.Logger)
+    }
 
 
 def _duplicate(sock: socket.socket) -> socket.socket:

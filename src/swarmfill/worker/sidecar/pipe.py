@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import io
+import logging
 import socket
 import struct
 from collections.abc import Iterator
@@ -40,7 +41,7 @@ class Start(events.Event, frozen=True):
     instance: Instance | None
     unit: str
     address: str
-    log_level: int
+    log_levels: dict[str, int]
     revocations: tuple[Revocation, ...]
     """Unverified, from the checkpoints that the trainer has restored."""
     patience_s: float
@@ -50,7 +51,7 @@ class Start(events.Event, frozen=True):
 
 
 class Called(events.Event, frozen=True):
-    log_level: int
+    log_levels: dict[str, int]
 
 
 class Figures(events.Event, frozen=True):
@@ -232,3 +233,9 @@ def read(
 def _read(stream: io.BufferedReader, size_bytes: int) -> bytes:
     """`read` allocates its result before it takes any byte, so it can be tried again."""
     return shortage.patiently(lambda: stream.read(size_bytes))
+
+
+def set_log_levels(levels: dict[str, int]) -> None:
+    """In the sidecar: takes over the levels of the trainer's loggers."""
+    for name, level in levels.items():
+        logging.getLogger(name).setLevel(level)

@@ -75,7 +75,8 @@ async def _serve(
         return
     _, trainer = await asyncio.get_running_loop().create_unix_connection(Channel, sock=notices)
     handlers = [_LogToTrainer(trainer)]
-    logging.basicConfig(level=start.log_level, handlers=handlers, format="%(message)s")
+    logging.basicConfig(handlers=handlers, format="%(message)s")
+    pipe.set_log_levels(start.log_levels)
     credentials = Credentials.read(start.config["credentials"], start.instance)
     credentials.name, credentials.role = start.name, start.role
     loop = asyncio.get_running_loop()

@@ -171,8 +171,8 @@ class Relay:
             case pipe.Figures(values=values, meters=meters, join=join):
                 saved = {"saved_at_s": self._figures.values.get("saved_at_s", 0.0)}
                 self._figures = pipe.Figures(values | saved, meters, join or self._figures.join)
-            case pipe.Called(log_level=log_level):
-                logging.getLogger().setLevel(log_level)
+            case pipe.Called(log_levels=log_levels):
+                pipe.set_log_levels(log_levels)
                 self._called.set()
             case pipe.Saved(at_s=at_s):
                 self._figures.values["saved_at_s"] = at_s
