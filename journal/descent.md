@@ -19,11 +19,14 @@ A **line** goes on through handovers, recoveries and automatic restarts, and eac
 
 `descent.py` has the one comparison:
 
+- Within one run the later step wins. The only exception is the state from which a person began a line, which stands for that line.
 - A line that was given up loses to the one that gave it up, at any step. If it is further, and also more recent than anything that the other line has saved or seen, it may have trained on, and a person must choose.
 - Within a line, a state is later if neither its generation nor its step is lower. A later generation at an earlier step is a recovery behind a checkpoint, and only a person can choose.
 - Between lines that know nothing of each other, the time and the step must agree, and the loser must not be a person's choice. Files of 22d16f27 and earlier have no descent, so each of their runs is such a line.
 
-The descent is in the view, the status, the note and the checkpoint's header. It is an optional key there, so no stored format has a new version, and 22d16f27 opens the new files after an undo.
+A descent that nobody has told is [recorded as unknown](bugs/pull-invents-a-descent.md). It gives up nothing, and wins over no other line.
+
+The descent is in the view, the status, a donor's greeting, the note and the checkpoint's header. It is an optional key there, so no stored format has a new version, and 22d16f27 opens the new files after an undo.
 
 ## A restore by mistake
 

@@ -33,6 +33,11 @@ class Descent(msgspec.Struct, frozen=True, omit_defaults=True):
     """The latest time of any state that it is known to have given up, by that one's clock."""
     source: Annotated[str, msgspec.Meta(max_length=40)] = ""
     """The state that a person chose for it, as `label` gives it."""
+    is_unknown: bool = False
+
+
+UNKNOWN = Descent(is_unknown=True)
+"""Of a state whose holder was never told where its run comes from."""
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -71,8 +76,21 @@ def label(run: bytes, step: int) -> str:
     return f"{run[:8].hex()}-{step}"
 
 
+def recorded(state: OfRun, seen: Iterable[OfRun]) -> Descent:
+    """Its own descent, unless another state of its run has a record that it lacks.
+
+    A run has one line. Release 0.6.0 wrote a fresh run's descent where it knew none.
+    """
+    if state.descent.line:
+        return state.descent
+    told = (x.descent for x in seen if x.run == state.run and not _begins_a_line(x))
+    return max((state.descent, *told), key=lambda each: (bool(each.line), not each.is_unknown))
+
+
 def continuing(parent: OfRun, seen: Iterable[OfRun] = ()) -> Descent:
     """For a run that goes on from `parent` by itself. It comes after all `seen` of that line."""
+    seen = [*seen]
+    parent = Origin(parent.run, recorded(parent, seen))
     line = line_of(parent)
     own = [each.descent for each in (parent, *seen) if line_of(each) == line]
     given_up = _last(other for each in own for other in each.given_up)
@@ -97,8 +115,11 @@ def outliving(own: Position, other: Position | None, trains: bool) -> Descent:
     ours = own.descent
     if not (other and own.run and other.run and are_related(own.run, other.run)):
         return ours
-    is_ahead = trains and _outlives(own, other)
-    has_passed = is_ahead or own.run == other.run
+    if own.run == other.run and (line_of(own) != line_of(other) or ours.is_unknown):
+        return recorded(own, [other])
+    if ours.is_unknown:
+        return ours
+    has_passed = own.run == other.run or (trains and _outlives(own, other))
     if line_of(own) == line_of(other):
         generation = max(ours.generation, other.descent.generation * has_passed)
         given_up = _last((*ours.given_up, *other.descent.given_up))
@@ -124,6 +145,8 @@ def is_later(one: Position, other: Position) -> bool:
     False both ways if only a person can choose, as when a run that was given up seems to have
     trained on. A clock never makes a further step lose.
     """
+    if one.run == other.run and not (_begins_a_line(one) or _begins_a_line(other)):
+        return one.step > other.step
     if gives_up(other, one):
         return gives_up(one, other) and _outlives(one, other)
     if gives_up(one, other):
@@ -132,8 +155,16 @@ def is_later(one: Position, other: Position) -> bool:
         return False
     if line_of(one) == line_of(other):
         return one.step > other.step or bool(succeeds(one, other))
-    may_have_gone_back = bool(other.descent.given_up) and are_related(one.run, other.run)
-    return one.time_ms > other.time_ms and not may_have_gone_back
+    may_be_chosen = bool(other.descent.given_up) or other.descent.is_unknown
+    may_have_gone_back = may_be_chosen and are_related(one.run, other.run)
+    return one.time_ms > other.time_ms and not (may_have_gone_back or one.descent.is_unknown)
+
+
+def _begins_a_line(state: OfRun) -> bool:
+    """It stands for the run that a person has started from it, and has that one's descent."""
+    descent = state.descent
+    is_source = descent.source.startswith(state.run[:8].hex())
+    return bool(descent.line) and (is_source or not (descent.source or descent.generation))
 
 
 def _outlives(one: Position, other: Position) -> bool:

@@ -14,8 +14,9 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint import ranking, salvage
 from swarmfill.checkpoint.locations import locate
-from swarmfill.descent import Descent, Origin, choosing, continuing, is_later
+from swarmfill.descent import UNKNOWN, Descent, Origin, choosing, continuing, is_later
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops.wire import Saved
 from swarmfill.state import condition
@@ -253,3 +254,57 @@ def test_an_altered_descent_is_refused_or_can_be_compared(run):
             continue
         assert not (is_later(altered, FIRST) and is_later(FIRST, altered))
         msgspec.msgpack.encode(continuing(altered))
+
+
+INVENTED = Descent(given_up=(BACK.line,))
+"""What release 0.6.0 wrote for a straggler of the line `BACK`."""
+
+
+@pytest.mark.parametrize("descent", [Descent(), INVENTED, UNKNOWN])
+@pytest.mark.parametrize("times_ms", [(1, 2), (2, 1)])
+def test_within_a_run_the_later_step_wins_whatever_descent_a_file_claims(descent, times_ms):
+    for descents in (descent, BACK), (BACK, descent):
+        early, late = map(Saved, [run_id("b")] * 2, (31, 141), times_ms, descents)
+        assert is_later(late, early) and not is_later(early, late)
+    parent = Saved(run_id("b"), 31, 1, descent)
+    assert continuing(parent, [Saved(run_id("b"), 9, 1, BACK)]) == continuing(Origin(b"", BACK))
+
+
+def test_a_state_that_a_person_chose_still_beats_the_later_steps_of_its_run():
+    chosen = Saved(FIRST.run, 500, 40, choosing(FIRST, 500))
+    assert is_later(chosen, FIRST) and not is_later(FIRST, chosen)
+
+
+@pytest.mark.parametrize("descent", [Descent(), UNKNOWN])
+def test_a_writer_that_lacks_the_descent_takes_it_from_the_checkpoint(run, descent):
+    writer(run, "b", BACK)(141)
+    beside = writer(run, "b", descent)(31)
+    assert (step_of(run.file), checkpoint.read(beside, "read")[0].descent) == (141, BACK)
+
+
+def test_a_state_of_unknown_descent_goes_beside_another_runs_checkpoint(run):
+    writer(run, "b", BACK)(510)
+    assert writer(run, "c", UNKNOWN)(900) != run.file
+
+
+def test_a_bucket_prefers_the_step_that_an_invented_descent_has_displaced(run, bucket, monkeypatch):
+    writer(run, "b", BACK)(141, bucket.url)
+    with monkeypatch.context() as older_release:
+        older_release.setattr(saver, "outliving", lambda *_: INVENTED)
+        older_release.setattr(ranking, "outranked", lambda *_: "")
+        assert writer(run, "b")(31, bucket.url) == bucket.url
+    assert step_of(bucket.url) == 141
+
+
+def test_a_pull_gets_the_descent_with_the_state_and_makes_up_no_time(run, tmp_path, monkeypatch):
+    async def names_no_run(*_):
+        return {}
+
+    with run.found("a") as first:
+        train(first, 1).save(run.file)
+    with restored(run, "a", run.file) as worker:
+        own = checkpoint.read(train(worker, 1).save(run.file), "read")[0]
+        monkeypatch.setattr(salvage, "glance", names_no_run)
+        _, placed = checkpoint.pull(run.config("b", worker), tmp_path / "pulled")
+    pulled = checkpoint.read(placed.path, "read")[0]
+    assert (pulled.descent, pulled.time_ms) == (own.descent, 0) and own.descent.line

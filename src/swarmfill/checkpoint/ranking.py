@@ -170,6 +170,8 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
         reason = (
             "it holds other bytes for the same step of this run, and no fewer vouched for those"
         )
+    elif ours.descent.is_unknown and ours.run != theirs.run and not old.spoiled(new, Worst.NAN):
+        reason = f"it holds step {theirs.step} of another run, and nobody told which came first"
     elif _is_former(new, old) and not old.spoiled(new, Worst.NAN):
         reason = f"it holds step {theirs.step} of a run that came after this one"
     else:
@@ -200,6 +202,8 @@ def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:
 def _is_former(new: Checkpoint, old: Checkpoint) -> bool:
     """Clocks count only where no descent tells. A time in the future is of a wrong one."""
     ours, theirs = new.contents, old.contents
+    if ours.run and ours.run == theirs.run:
+        return False
     if (recorded := succeeds(theirs, ours)) is not None:
         return recorded
     return 0 < ours.time_ms < theirs.time_ms <= time.time() * 1000

@@ -18,6 +18,7 @@ from swarmfill.descent import (
     is_later,
     label,
     line_of,
+    recorded,
     succeeds,
 )
 from swarmfill.group.node.status import GroupStatus
@@ -133,7 +134,12 @@ def _as_source(state: Saved, entered: Iterable[Origin]) -> Saved:
 def _pooled(waiters: Sequence[Empty]) -> list[Held]:
     """What any file says of its line, or any reader of a bucket's checkpoint, holds for all."""
     entered = _entered(waiters)
-    held = [Held(each, _as_source(state, entered)) for each in waiters for state in each.states]
+    records = {Origin(x.run, x.descent): None for each in waiters for x in each.states}
+    held = [
+        Held(each, _as_source(replace(state, descent=recorded(state, records)), entered))
+        for each in waiters
+        for state in each.states
+    ]
     flaws = {each.key: each.state.flaws for each in held if each.state.flaws}
     given_up = defaultdict[str, dict[str, None]](dict)
     for _, state in held:

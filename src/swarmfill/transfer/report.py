@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from swarmfill.descent import UNKNOWN, Descent
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 
@@ -57,3 +58,5 @@ class Pulled:
     """Those who vouched for this root, without any whose state is a mere copy of another's."""
     versions: Versions = UNVERSIONED
     """The versions of the donors' part groups at `step`."""
+    descent: Descent = UNKNOWN
+    """The run's, as the donors of a whole state have told it."""

@@ -14,7 +14,7 @@ from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, BucketManifest, part_key
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst
-from swarmfill.descent import are_related
+from swarmfill.descent import are_related, recorded
 
 _LISTINGS = 10
 _WRITERS_NAME = re.compile(r"\w+-\d+-[0-9a-f]{8}(-unconfirmed)?-(?P<id>[0-9a-f]{32})\.json")
@@ -135,7 +135,17 @@ def current(checkpoints: Collection[Remote]) -> Remote | None:
             and not (ranking.is_same(each, best) or ranking.outranked(each, best))
         ):
             best = each
+    for each in checkpoints:
+        if best and _was_displaced(each, best):
+            best = each
     return best
+
+
+def _was_displaced(one: Remote, best: Remote) -> bool:
+    """Release 0.6.0 let an earlier step replace a later one, if it did not know their descent."""
+    ours, theirs = one.contents, best.contents
+    is_further = ours.step > theirs.step and recorded(theirs, [ours]).line != theirs.descent.line
+    return is_further and not (one.manifest.objection or one.spoiled(best)) and one.whole
 
 
 def _replaced(checkpoints: Collection[Remote]) -> set[str]:

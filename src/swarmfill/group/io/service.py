@@ -227,6 +227,9 @@ class GroupService:
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)
 
+    def descent(self) -> Descent:
+        return self._node.descent
+
     def ask_seconds(self, step: int) -> None:
         self._tell(lambda _: seconds.ask_for_operator(self._node.context, step))
 

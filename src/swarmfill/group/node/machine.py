@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmfill.descent import Descent, continuing
+from swarmfill.descent import UNKNOWN, Descent, continuing
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
 from swarmfill.group.allreduce import deposits
@@ -102,6 +102,12 @@ class Node:
     @property
     def last_view(self) -> View | None:
         return self.view or self._last_view
+
+    @property
+    def descent(self) -> Descent:
+        """Of the run that this worker follows, or is stranded in."""
+        view = self.last_view
+        return view.descent if view and view.run == self.context.run else UNKNOWN
 
     @property
     def member(self) -> bool:
@@ -354,7 +360,9 @@ class Node:
             context.root_report or (self.member and not self._trainer.repairing)
         )
         if old and context.stranded_at is not None:
-            old = msgspec.structs.replace(old, run=context.run, step=context.stranded_at)
+            old = msgspec.structs.replace(
+                old, run=context.run, step=context.stranded_at, descent=self.descent
+            )
         elif not (following and old and self._delivery and self._delivery.poll() is None):
             raise SwarmfillError("Cannot recover from a worker that does not follow the run.")
         elif not self._delivery.current:

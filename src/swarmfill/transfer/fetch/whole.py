@@ -8,6 +8,7 @@ import math
 import random
 from collections.abc import Callable, Mapping, Sequence
 
+from swarmfill.descent import UNKNOWN, Origin, recorded
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, runs_of, shards_of, whole_root
 from swarmfill.transfer.fetch import join
@@ -174,6 +175,9 @@ class Whole(Join):
         while not self._is_sure(choice, planner, vote):
             yield from self._wait()
         yield from self._pin(outline.run, outline.step, shape.nbytes)
+        opened = (each.opened for each in self.roster.whole)
+        told = (Origin(each.run, each.descent) for each in opened if each and each.descent)
+        descent = recorded(Origin(outline.run, UNKNOWN), told)
         self._own, self._attached_at = None, self.now
         yield from self._attach()
         if not compares and not (yield from self._matches(outline, vote)):
@@ -183,7 +187,8 @@ class Whole(Join):
         yield from outside(lambda: target.finish(outline))
         outvoted = () if self.roster.terms.authority else vote.dissenters
         found = outline.run, vote.root or b"", vote.witnesses, outvoted
-        return dataclasses.replace(self.account.pulled(ledger, *found), versions=outline.versions)
+        pulled = self.account.pulled(ledger, *found)
+        return dataclasses.replace(pulled, versions=outline.versions, descent=descent)
 
     def _is_sure(self, choice: Choice, planner: Planner, vote: Vote) -> bool:
         """Whether the state may be written: the step is held, or a donor is overdue."""

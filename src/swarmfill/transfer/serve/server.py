@@ -430,6 +430,7 @@ class ShardServer:
             bool(self._stay.steps) and session.stay is None,
             bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
             wire.GROUP_PROTOCOL,
+            membership.descent(),
         )
 
 
