@@ -43,6 +43,7 @@ and only the early end can lose a state.
   own `open` in the first run of the test.
 - Wrapping only the raw allocator. Python 3.11 takes frames from arenas, and reports that failure as a `SystemError`.
 - Wrapping Python's allocators does not cover numpy, which calls `malloc` itself. Its three allocations in the sums wait on their own.
+- Nor does it cover OpenSSL, or the buffer of a link's sealed bytes. [Both ended a sidecar](bugs/link-without-memory-ends-the-sidecar.md), and wait on their own now.
 - The margin for a new thread alone. In one of eight runs with random limits on memory, another thread took the margin, and glibc aborted a sidecar.
   Under `ulimit -v` a sidecar now has three heaps, whose addresses are reserved by its first threads. Without a limit nothing changes, since
   the cost to a join was not measured.

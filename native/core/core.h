@@ -130,6 +130,8 @@ typedef struct {
 double now_s(void);
 void sleep_s(double seconds);
 struct timespec deadline_in(double seconds); /* For pthread_cond_timedwait. */
+/* After an allocation has failed: in a sidecar it sleeps, and returns true if another try is due. */
+bool await_memory(size_t count, size_t size, int *tries);
 void *zeroed(size_t count, size_t size); /* calloc, which in a sidecar waits for memory. */
 void keep_arena_limit_open(void);
 bool has_addresses(size_t bytes);

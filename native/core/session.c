@@ -2,6 +2,7 @@
    Python's `ssl` would do, but its OpenSSL may be one whose handshake costs six times as much. */
 #include "core.h"
 
+#include <errno.h>
 #include <openssl/err.h>
 
 enum { SHORT_BYTES = 64 << 10 };
@@ -37,7 +38,8 @@ static int read_input(BIO *bio, char *to, size_t most, size_t *size) {
 
 static bool reserve(Session *self, size_t more) {
     if (self->output_bytes + more <= self->output_room) return true;
-    char *larger = realloc(self->output, self->output_bytes + more);
+    char *larger;
+    for (int tries = 0; !(larger = realloc(self->output, self->output_bytes + more)) && await_memory(1, more, &tries);) {}
     if (larger) self->output = larger, self->output_room = self->output_bytes + more;
     return larger;
 }
@@ -163,16 +165,9 @@ static void trust_dealloc(Trust *self) {
 
 TYPE(Trust, trust);
 
-static PyObject *session_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    Trust *trust;
-    int accepts;
-    unsigned char grant = 0;
-    if (!PyArg_ParseTuple(args, "O!p|b", &TrustType, &trust, &accepts, &grant)) return NULL;
-    Session *self = (Session *)type->tp_alloc(type, 0);
-    if (!self) return NULL;
-    self->grant = grant;
+static bool open_ssl(Session *self, Trust *trust, bool accepts) {
     gate_enter();
-    BIO *bio = (self->ssl = SSL_new(trust->context)) ? BIO_new(method) : NULL;
+    BIO *bio = (self->ssl = self->ssl ?: SSL_new(trust->context)) ? BIO_new(method) : NULL;
     if (bio) {
         BIO_set_data(bio, self);
         SSL_set_app_data(self->ssl, self);
@@ -181,9 +176,20 @@ static PyObject *session_new(PyTypeObject *type, PyObject *args, PyObject *keywo
     }
     ERR_clear_error();
     gate_leave();
-    if (bio) return (PyObject *)self;
-    Py_DECREF(self);
-    return PyErr_NoMemory();
+    return bio;
+}
+
+static PyObject *session_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Trust *trust;
+    int accepts;
+    unsigned char grant = 0;
+    if (!PyArg_ParseTuple(args, "O!p|b", &TrustType, &trust, &accepts, &grant)) return NULL;
+    Session *self = (Session *)type->tp_alloc(type, 0);
+    if (!self) return NULL;
+    self->grant = grant;
+    for (int tries = 0; !open_ssl(self, trust, accepts);)
+        if (!await_memory(0, 0, &tries)) return Py_DECREF(self), PyErr_NoMemory();
+    return (PyObject *)self;
 }
 
 static void session_dealloc(Session *self) {
@@ -279,15 +285,22 @@ static PyObject *session_peer(Session *self, PyObject *unused) {
         return fail("no verified peer", 0);
     char subject[512];
     time_t end_s = 0;
-    gate_enter();
-    BIO *text = BIO_new(BIO_s_mem());
     X509_NAME *name = X509_get_subject_name(sk_X509_value(chain, 0));
-    bool is_read = text && earliest_end(chain, &end_s) && X509_NAME_print_ex(text, name, 0, XN_FLAG_RFC2253 & ~XN_FLAG_DN_REV) >= 0;
-    int size = is_read && BIO_pending(text) <= (int)sizeof subject ? BIO_read(text, subject, sizeof subject) : 0;
-    BIO_free(text);
-    ERR_clear_error();
-    gate_leave();
-    if (!is_read) return PyErr_NoMemory();
+    int size;
+    for (int tries = 0;;) {
+        gate_enter();
+        errno = 0;
+        BIO *text = BIO_new(BIO_s_mem());
+        bool is_read = text && earliest_end(chain, &end_s) && X509_NAME_print_ex(text, name, 0, XN_FLAG_RFC2253 & ~XN_FLAG_DN_REV) >= 0;
+        bool is_short = errno == ENOMEM;
+        size = is_read && BIO_pending(text) <= (int)sizeof subject ? BIO_read(text, subject, sizeof subject) : 0;
+        BIO_free(text);
+        ERR_clear_error();
+        gate_leave();
+        if (is_read) break;
+        if (!is_short) return fail("unreadable certificate", 0);
+        if (!await_memory(0, 0, &tries)) return PyErr_NoMemory();
+    }
     const ASN1_INTEGER *serial = X509_get0_serialNumber(sk_X509_value(chain, 0));
     return Py_BuildValue("s#y#d", subject, (Py_ssize_t)GREATER(size, 0), ASN1_STRING_get0_data(serial),
                          (Py_ssize_t)ASN1_STRING_length(serial), (double)end_s);

@@ -18,8 +18,8 @@ static PyObjectArenaAllocator usual_arenas;
 static _Atomic int most_tries;
 static pid_t trainer;
 
-/* Sleeps and returns true if another try is due. Once one wait has run out, none follows. */
-static bool await_memory(size_t count, size_t size, int *tries) {
+/* Once one wait has run out, none follows. */
+bool await_memory(size_t count, size_t size, int *tries) {
     double machine_bytes = (double)sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
     if ((double)count * size > machine_bytes) return false;
     if (++*tries > most_tries || getppid() != trainer) {

@@ -127,6 +127,41 @@ def test_a_standby_outlives_a_shortage(start, kind):
     assert next_line(standby) == "trains"
 
 
+LINK = """
+import os, sys, psutil, resource
+from swarmfill import _native
+from swarmfill.net.credentials import Credentials
+
+trust = Credentials.load(sys.argv[1]).trust
+ours, theirs, payload = _native.Session(trust, False), _native.Session(trust, True), bytes(1 << 24)
+while not (ours.is_established and theirs.is_established):
+    ours.open(theirs.output()), theirs.open(ours.output())
+_native.wait_for_memory(60.0, os.getppid())
+made = [None] * 4000
+resource.setrlimit(resource.RLIMIT_AS, (psutil.Process().memory_info().vms, int(sys.argv[3])))
+os.write(1, b"limited\\n")
+if sys.argv[2] == "send":
+    assert theirs.open(ours.seal(payload)) == payload
+else:
+    for at in range(len(made)):
+        made[at] = _native.Session(trust, True)
+"""
+
+
+@pytest.mark.parametrize("act", ["send", "accept"])
+def test_a_sidecars_links_wait_for_memory_too(tmp_path, act):
+    """OpenSSL and the buffer of sealed bytes do not take theirs from Python."""
+    keys, usual = throwaway_run(tmp_path, ["a"])["a"], resource.getrlimit(resource.RLIMIT_AS)
+    words = [sys.executable, "-c", LINK, keys, act, str(usual[1])]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, bufsize=0) as process:
+        assert next_line(process) == "limited"
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(1)
+        assert process.returncode is None, "it has not waited"
+        resource.prlimit(process.pid, resource.RLIMIT_AS, usual)
+        assert process.wait() == 0
+
+
 def test_a_repair_that_runs_out_of_memory_is_refused_so_that_it_is_tried_again(tmp_path):
     def no_room(*_):
         raise MemoryError

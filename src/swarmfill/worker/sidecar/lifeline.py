@@ -12,6 +12,7 @@ import logging
 import os
 import select
 import subprocess
+import traceback
 
 import msgspec
 
@@ -36,8 +37,17 @@ def describe(error: BaseException) -> str:
     if isinstance(error, SwarmfillError):
         return str(error).rstrip(".")
     if isinstance(error, MemoryError):
-        return f"out of memory ({error})" if str(error) else "out of memory"
+        return (f"out of memory ({error})" if str(error) else "out of memory") + _place(error)
     return f"{type(error).__name__}: {error}"
+
+
+def _place(error: BaseException) -> str:
+    """It reads no source, since there may be no memory for that."""
+    frames = [*traceback.walk_tb(error.__traceback__)]
+    if not frames:
+        return ""
+    code, line = frames[-1][0].f_code, frames[-1][1]
+    return f" in {code.co_qualname}, at {os.path.basename(code.co_filename)}:{line}"
 
 
 def closed(cause: str) -> WorkerClosed:
