@@ -8,19 +8,48 @@ import re
 import resource
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 PROC, CGROUPS = Path("/proc"), Path("/sys/fs/cgroup")
-_VERSION_1 = ("memory.limit_in_bytes",), "memory.usage_in_bytes", "total_inactive_file"
-_VERSION_2 = ("memory.max", "memory.high"), "memory.current", "inactive_file"
-"""A cgroup's limits, its use, and the part of that use which the kernel can take back."""
+
+
+class _Names(NamedTuple):
+    """Of a cgroup's files, and of the lines in its `memory.stat`."""
+
+    limits: tuple[str, ...]
+    usage: str
+    cache: tuple[str, ...]
+    """The file cache. The kernel takes it back on demand, however often it has been read."""
+    unwritten: tuple[str, ...]
+    """The part of that cache which must first reach its disk."""
+
+
+_VERSION_1 = _Names(
+    ("memory.limit_in_bytes",),
+    "memory.usage_in_bytes",
+    ("total_inactive_file", "total_active_file"),
+    ("total_dirty", "total_writeback"),
+)
+_VERSION_2 = _Names(
+    ("memory.max", "memory.high"),
+    "memory.current",
+    ("inactive_file", "active_file"),
+    ("file_dirty", "file_writeback"),
+)
 
 
 def free_memory_bytes() -> int:
     """The least that the host, any enclosing cgroup and `ulimit -v` allow. Swap does not count."""
     free = [_field(PROC / "meminfo", "MemAvailable") << 10, *_cgroups_free_bytes()]
-    if (most := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
+    if (most := address_limit_bytes()) is not None:
         free.append(most - (_field(PROC / "self/status", "VmSize") << 10))
     return max(0, min(free))
+
+
+def address_limit_bytes() -> int | None:
+    """`ulimit -v`, if there is one."""
+    most = resource.getrlimit(resource.RLIMIT_AS)[0]
+    return None if most == resource.RLIM_INFINITY else most
 
 
 def is_in_memory(folder: Path) -> bool:
@@ -33,14 +62,19 @@ def _cgroups_free_bytes() -> Iterator[int]:
     for controllers, path in re.findall(r"^\d+:([^:]*):/(.*)", _read(PROC / "self/cgroup"), re.M):
         if controllers and "memory" not in controllers.split(","):
             continue
-        limits, usage, cache = _VERSION_1 if controllers else _VERSION_2
+        names = _VERSION_1 if controllers else _VERSION_2
         # A container may be shown the host's path while its own cgroup is mounted as the root.
         for level in (Path(path), *Path(path).parents):
             folder = CGROUPS / controllers / level
-            for limit in limits:
+            for limit in names.limits:
                 with contextlib.suppress(ValueError):  # Absent, or "max".
-                    free = int(_read(folder / limit)) - int(_read(folder / usage))
-                    yield free + _field(folder / "memory.stat", cache)
+                    free = int(_read(folder / limit)) - int(_read(folder / names.usage))
+                    yield free + _clean_cache_bytes(folder / "memory.stat", names)
+
+
+def _clean_cache_bytes(stat: Path, names: _Names) -> int:
+    cache = sum(_field(stat, each) for each in names.cache)
+    return max(0, cache - sum(_field(stat, each) for each in names.unwritten))
 
 
 def _field(path: Path, name: str) -> int:

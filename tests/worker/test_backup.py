@@ -235,6 +235,26 @@ CGROUPS = {
         },
         2,
     ),
+    "full of a cache that was read twice, and is partly unwritten": (
+        "0::/\n",
+        {
+            "memory.max": 64 * MEBI,
+            "memory.current": 64 * MEBI,
+            "memory.stat": f"inactive_file {MEBI}\nactive_file {60 * MEBI}\n"
+            f"file_dirty {2 * MEBI}\nfile_writeback {4 * MEBI}",
+        },
+        55,
+    ),
+    "version 1, full of that cache": (
+        "4:memory:/\n",
+        {
+            "memory/memory.limit_in_bytes": 64 * MEBI,
+            "memory/memory.usage_in_bytes": 64 * MEBI,
+            "memory/memory.stat": f"active_file 0\ntotal_active_file {60 * MEBI}\n"
+            f"total_dirty {2 * MEBI}\ntotal_writeback {4 * MEBI}",
+        },
+        54,
+    ),
     "version 1 in a container": (
         "5:cpu:/other\n4:memory:/docker/abc\n0::/\n",
         {"memory/memory.limit_in_bytes": 64 * MEBI, "memory/memory.usage_in_bytes": 4 * MEBI},
