@@ -31,6 +31,19 @@ publishes a state or writes a file. Its sidecar keeps no handover note until the
 **Anything unusual ends it,** and `join` then starts as it would have without. That covers a handover, a run with no member left, another
 run, other settings, another model, and ten minutes without a call. Nothing has to be put back, since the program's state is first touched in `join`.
 
+**The neighbors say which run to enter.** The first version trusted the copy until the run said something unusual. A killed run says
+nothing, so a prepared worker [clung to a dead run](bugs/prepared-joiner-clings-to-a-dead-run.md) and skipped its checks against the next. Now `join` first
+asks its neighbors for a description, through the same roster as any pull. It uses the copy only if they name the copy's run, and the program fits that description.
+
+| option | verdict |
+| --- | --- |
+| End the early pull when its sidecar loses the majority | Not built. That takes seconds to notice, and a standby that calls within them returns with a dead run's state. |
+| Fall back on an ordinary join if the admission fails | Not built. It waits a minute first, and a standby asks for no admission. |
+| Keep links open for the question | Not built. It would save two round trips, and hold up to ten more connections for each loading worker. |
+| Ask at the call | Chosen. It costs three round trips to the nearest neighbor. A pull that is still under way goes on meanwhile. |
+
+A run that has lost all of the worker's neighbors while it loaded is no longer entered by way of the copy. An ordinary join would not find it either.
+
 **It rests at a step that the log has vouched for.** A step's root often comes only with the next update. So the copy holds that update
 back until more news is behind it. A program that calls then waits for no step, and its own `apply` takes the last update during the vote.
 

@@ -88,7 +88,7 @@ class JoinRefused(SwarmfillError):
 
 
 class NoRunFound(JoinRefused):
-    """No neighbor was a member, or knew of one."""
+    """No neighbor was a member, or knew of one that is still there."""
 
 
 class NotReproducible(SwarmfillError):

@@ -8,12 +8,12 @@ from collections import Counter
 import pytest
 
 from swarmfill.bulk.streams import Counters
-from swarmfill.errors import CredentialsError, JoinRefused
+from swarmfill.errors import CredentialsError, JoinRefused, NoRunFound
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, Shape, whole_root
 from swarmfill.transfer.fetch import check, vote
 from swarmfill.transfer.fetch.cover import Cover
-from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, PATIENCE_S, Calls
+from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, PATIENCE_S, Calls, NotYet, RunReplaced
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Roster, Terms
 from swarmfill.transfer.fetch.witness import Witnessing
@@ -521,3 +521,50 @@ def test_the_only_proven_member_is_asked_again_before_newcomers_that_cannot_vouc
             say(roster, address, wire.Reached, 0, 0.0, 0.0, 1)
             say(roster, address, wire.Opened, b"run", credit, newcomers, b"layout", 100, 1, 1)
     assert not roster.members["founder"].failure
+
+
+def refusal_of(neighbors, answers, **options):
+    """What a joiner is refused with, if nobody gives it a root and each answers so at any time."""
+    own = terms(neighbors, trains=True, address="me", **options)
+    asking = Witnessing(own, Line, None, Calls(), 0)
+    task, answered = asking.roots(2), set()
+    with pytest.raises(JoinRefused) as refused:
+        for now in range(100):
+            asking.tick(now)
+            for address, member in list(asking.roster.members.items()):
+                if member not in answered and not member.failure:
+                    answered.add(member)
+                    answers[address](asking.roster, address)
+            next(task)
+    return type(refused.value)
+
+
+def names_the_dead(roster, address):
+    say(roster, address, wire.Refused, "it is not a member with a verified state", ("dead",))
+
+
+def is_dead(roster, address):
+    roster.members[address].line.error = ConnectionRefusedError()
+
+
+def test_a_neighbor_that_names_only_dead_members_is_no_run():
+    assert refusal_of(["spare"], {"spare": names_the_dead, "dead": is_dead}) is NoRunFound
+
+
+@pytest.mark.parametrize(("stopped", "kind"), [(True, NotYet), (False, JoinRefused)])
+def test_a_joiner_waits_beside_the_survivor_of_a_run_that_has_stopped(stopped, kind):
+    def survives(roster, address):
+        credit = wire.Credit(proven_members=3, stopped=stopped, ended=stopped)
+        say(roster, address, wire.Reached, 5, 0.0, 0.0, 1)
+        opened = b"run", credit, ("dead",), b"layout", 100, 1, 1
+        say(roster, address, wire.Opened, *opened, protocol=wire.GROUP_PROTOCOL)
+
+    assert refusal_of(["a", "dead"], {"a": survives, "dead": is_dead}) is kind
+
+
+def test_a_joiner_whose_run_has_died_turns_to_the_one_that_its_neighbor_is_in():
+    def is_in_another(roster, address):
+        say(roster, address, wire.Refused, "it belongs to another run")
+
+    answers = {"a": is_in_another, "dead": is_dead}
+    assert refusal_of(["a", "dead"], answers, run=b"run") is RunReplaced

@@ -145,6 +145,20 @@ def test_a_replay_that_cannot_gain_is_refused_with_the_numbers():
     assert not world.told(events.Admit)
 
 
+def test_a_backlog_that_grows_while_a_pauses_updates_are_delivered_costs_only_a_pull():
+    world, life = World(snapshot=5, head=9), Life()
+
+    def apply(effect):
+        world.step += 1
+        for _ in range(2 * (life.pulls == 1)):
+            world.head += 1
+            world.news.append(stepped(world.head))
+
+    world.apply = apply
+    world.run(life.join())
+    assert (life.member, life.step, life.pulls) == (True, world.head, 2)
+
+
 def test_a_replay_that_takes_nineteen_twentieths_of_a_step_gets_in():
     world, life = World(snapshot=5, head=15), Life()
 

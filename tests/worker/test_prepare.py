@@ -3,12 +3,14 @@
 import contextlib
 import dataclasses
 import os
+import shutil
 import socket
 import subprocess
 import sys
 import threading
 import time
 
+import numpy as np
 import psutil
 import pytest
 import uvloop
@@ -19,7 +21,7 @@ from swarmfill.net.loop import Loop
 from swarmfill.transfer.fetch import dialer, donor_link
 from swarmfill.worker.checking.hasher import Hasher
 from tests.ports import free_address
-from tests.worker.groups import Trainer, group  # noqa: F401
+from tests.worker.groups import Trainer, commit_until_used, group  # noqa: F401
 
 FORGETS_IT = """
 import os, sys, swarmfill
@@ -38,6 +40,10 @@ def until(condition):
 
 def children():
     return set(psutil.Process().children())
+
+
+def sidecar_of(worker):
+    return worker._engine.sidecar._process.result().pid
 
 
 @pytest.fixture
@@ -165,6 +171,17 @@ def idle_neighbor(group):  # noqa: F811
     """One that trains, in this process, starts a thread for its hashes once they are slow."""
     with swarmfill.found({}, print, group.config("a")) as founder:
         yield group.config("new", neighbors=[founder.address])
+
+
+def test_links_that_were_made_under_another_name_are_not_used(group, config, dials):  # noqa: F811
+    with swarmfill.prepare(config):
+        until(lambda: dials)
+        prepared = children()
+        shutil.copytree(group.keys["b"], config.credentials, dirs_exist_ok=True)
+        trainer = Trainer(1)
+        with swarmfill.join(trainer.state, trainer.apply, config) as worker:
+            assert worker.name == "b" and sidecar_of(worker) not in {each.pid for each in prepared}
+            assert "b" in commit_until_used(worker, np.ones(4)).contributors
 
 
 def test_one_that_is_closed_leaves_nothing_and_never_took_a_call(idle_neighbor, dials):

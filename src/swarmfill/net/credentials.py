@@ -140,7 +140,10 @@ class Credentials:
 
     def is_same(self, other: Credentials) -> bool:
         """Whether links that were made with those will do for these."""
-        return (self.run_pem, self.instance_id) == (other.run_pem, other.instance_id)
+        return self.has_same_files(other) and self.instance_id == other.instance_id
+
+    def has_same_files(self, other: Credentials) -> bool:
+        return (self.run_pem, self._installed) == (other.run_pem, other._installed)
 
     def require(self, act: Act) -> Self:
         roles.require(self.role, self.name, act)

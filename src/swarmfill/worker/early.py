@@ -1,13 +1,15 @@
 """Runs an early pull on a thread, and hands it to the program that joins.
 
-The decisions are in `life/early.py`. Any failure here ends with an ordinary join.
+The copy is only a store of bytes. When the program calls, its neighbors say anew which run it is to
+enter, as they would for an ordinary join, and in any doubt that join runs. `life/early.py` keeps
+the copy current.
 """
 
 from __future__ import annotations
 
-import dataclasses
 import logging
 import threading
+import time
 from collections.abc import Callable
 
 from swarmfill import headroom, shortage
@@ -17,6 +19,7 @@ from swarmfill.start.actions import Start
 from swarmfill.state import condition, premapping
 from swarmfill.state.layout import Description, State
 from swarmfill.transfer import Progress, Puller
+from swarmfill.transfer.fetch.join import PATIENCE_S
 from swarmfill.updates.results import Update
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.joining.moving import Move, StandIn, obstacle_to_moving
@@ -66,7 +69,7 @@ class EarlyPull:
         on_progress: Callable[[Progress], object] | None,
     ) -> Engine | None:
         """The worker, with the verified copy in `state`. None if it has to start without that."""
-        if start.members or _terms(config) != _terms(self._config):
+        if start.members or config != self._config:
             log.info("The early pull is of no use: this worker starts otherwise than it prepared.")
             return None
         with self._lock:
@@ -75,13 +78,18 @@ class EarlyPull:
             return None
         if on_start:
             on_start(engine.sidecar.interrupt)
-        engine.call()
-        self._await_thread()
+        run, latest = self._ask_neighbors(engine) or (None, None)
+        if run and engine.life.run in (None, run):  # Or its pull may wait for a run that is gone.
+            engine.call()
+            self._await_thread()
         if engine.sidecar.was_interrupted:
             engine.sidecar.require_alive()
-        if engine.closed or engine.sidecar.failed:
+        if not latest or engine.closed or engine.sidecar.failed:
             return None
-        if obstacle := obstacle_to_moving(stand_in, state):
+        if engine.life.run != run:
+            log.info("The early pull is of no use: it is not of the run that the neighbors are in.")
+            return None
+        if obstacle := obstacle_to_moving(stand_in, state, latest):
             log.info("The early pull is of no use: %s.", obstacle)
             return None
         self.has_written = True
@@ -95,6 +103,24 @@ class EarlyPull:
             return None
         self._engine = self._stand_in = None
         return engine
+
+    def _ask_neighbors(self, engine: Engine) -> tuple[bytes, Description] | None:
+        """The run that an ordinary join would enter now. The early pull goes on meanwhile."""
+        give_up_at = time.monotonic() + PATIENCE_S
+
+        def require_use() -> None:
+            if engine.closed or engine.sidecar.was_interrupted or time.monotonic() > give_up_at:
+                raise JoinRefused("no neighbor has described its run")
+
+        try:
+            terms = engine.credentials, self._config.neighbors
+            with Puller(*terms, trains=True, on_wait=require_use) as puller:
+                return puller.run_and_description()
+        except Exception as error:
+            if not (isinstance(error, SwarmfillError) or shortage.is_shortage(error)):
+                raise
+            log.info("The early pull is of no use: %s.", getattr(error, "reason", error))
+            return None
 
     def _await_thread(self) -> None:
         if self._thread:
@@ -143,8 +169,3 @@ class EarlyPull:
     def _require_wanted(self) -> None:
         if self._is_halted:
             raise JoinRefused("the program has gone on")
-
-
-def _terms(config: Config) -> Config:
-    """The settings that the early worker has been started with, and cannot change."""
-    return dataclasses.replace(config, neighbors=(), founder_wait_s=0.0)

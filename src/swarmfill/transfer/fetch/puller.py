@@ -194,8 +194,13 @@ class Puller:
 
     def description(self) -> Description:
         """Waits for a proven member's description of its latest step."""
+        return self.run_and_description()[1]
+
+    def run_and_description(self) -> tuple[bytes, Description]:
+        """The run is the one that a pull would choose."""
         drive = self._start(Describing, None, Calls(), 0)
-        return unpack_description(drive.run(drive.join.awaited()).description)
+        outline = drive.run(drive.join.awaited())
+        return outline.run, unpack_description(outline.description)
 
     def attachment(self, min_step: int) -> Callable[[int], bytes]:
         """Gives each piece, by its number, of what the first neighbor has attached to its state."""

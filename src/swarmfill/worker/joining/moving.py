@@ -8,7 +8,7 @@ from typing import Protocol, cast
 from swarmfill.errors import SwarmfillError
 from swarmfill.state import condition
 from swarmfill.state.arrivals import Arrivals, Relay, arrivals_of
-from swarmfill.state.layout import State
+from swarmfill.state.layout import Description, State
 from swarmfill.state.parts import PartLoad, Parts, parts_of
 from swarmfill.state.store import Range
 from swarmfill.transfer.store import store_of
@@ -36,13 +36,17 @@ class StandIn(State, Protocol):
         """Gives their memory back to the kernel. By default, all."""
 
 
-def obstacle_to_moving(stand_in: StandIn, state: State) -> str:
-    """Leaves the state as it is. An ordinary join raises for any misfit that still holds then."""
+def obstacle_to_moving(stand_in: StandIn, state: State, latest: Description) -> str:
+    """Leaves the state as it is. An ordinary join raises for any misfit that still holds then.
+
+    The state must fit the run's `latest` step as well as the copy's, which may be long past.
+    """
     if not (_adopt_of(state) and (parts := parts_of(state))):
         return "this state is not one of StreamingDiLoCo"
     if condition.may_be_last_copy(state):
         return "this state has been in a run"
     try:
+        state.load(latest)
         state.load(stand_in.capture().describe())
     except SwarmfillError:
         return "this state does not fit the group's"

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol, Self
 
-from swarmfill import shortage
+from swarmfill import headroom, shortage
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.net import address as addresses
@@ -95,7 +95,12 @@ class Preparation:
         self.close()
 
     def _sized(self, own_bytes: int) -> None:
-        """Only a streaming run's members tell a size."""
+        """Only a streaming run's members tell a size.
+
+        Under `ulimit -v` nothing is mapped, since nobody knows yet what the program will need.
+        """
+        if headroom.address_limit_bytes() is not None:
+            return
         self._prepared.reserve.fill(own_bytes)
         if self._early:
             self._early.begin()
@@ -151,7 +156,8 @@ def early_pull(config: Config) -> Iterator[Early | None]:
     _started.add(_key(config))
     with found[0]._ending:
         try:
-            is_same = found[0]._prepared.credentials.run_pem == _run_pem(config)
+            theirs = found[0]._prepared.credentials
+            is_same = theirs.has_same_files(Credentials.read(config.credentials))
             yield found[0]._early if is_same else None
         finally:
             found[0]._drop_early()
@@ -188,10 +194,6 @@ def own_port(config: Config) -> Iterator[listener.Listener]:
 def _of(config: Config | None) -> list[Preparation]:
     here = [each for each in list(_waiting) if each._owner.is_here]
     return [each for each in here if not config or each._key == _key(config)]
-
-
-def _run_pem(config: Config) -> bytes:
-    return Credentials.read(config.credentials).run_pem
 
 
 def _may_pull_early(config: Config, name: str) -> bool:

@@ -27,6 +27,11 @@ _GAIN_STEPS = 80
 _RETRY_S = 1.0
 
 
+class _NoGain(Reload):
+    """The backlog has grown, as it also does while a pause's updates are being delivered. So a join
+    pulls again, and is refused only if that happens each time."""
+
+
 class Joining:
     def __init__(self, life: LifeState, following: Following, verifying: Verifying) -> None:
         self._life = life
@@ -68,7 +73,7 @@ class Joining:
                 log.warning("Pulling the state again: %s.", trouble)
             except Reload as reload:
                 trouble = reload
-                if reload.hopeless:
+                if reload.hopeless and not isinstance(reload, _NoGain):
                     break
                 log.warning("Pulling the state again: %s.", reload)
             tries += 1
@@ -238,7 +243,7 @@ class Joining:
                     f"replay does not gain on the group: an update takes {each_s * 1e3:.0f} ms to "
                     f"apply here, and the backlog went from {least} to {backlog} steps"
                 )
-                raise Reload(reason, events.Behind(reason, b"", (), True, life.member))
+                raise _NoGain(reason, events.Behind(reason, b"", (), True, life.member))
             while life.news:
                 yield from self._following.take(life.news.popleft())
             if backlog <= 1:

@@ -73,7 +73,8 @@ class LocalState(TorchState):
     in_step = False
     """No load has begun since the trainer last took the group's news. One may fail half way."""
     entering_with: Recipe | None = None
-    """A newcomer's recipe, until it has been compared. A member stays if the run's is replaced."""
+    """A newcomer's recipe. Each load compares it, since a join may change runs on its way. A member
+    stays if the run's is replaced."""
     _flags: bytes | None = None
 
     @property
@@ -91,7 +92,6 @@ class LocalState(TorchState):
             values = values_of(description)
             stored = values[OWN]["notes"].get("sizes") or values["outer"].get("sizes")
             self.entering_with.require_fit(Memory.of(1, stored).recipe)
-            self.entering_with = None
         return load
 
     def begin_run(self) -> None:
