@@ -13,6 +13,7 @@ from swarmfill.data import shuffle, spans
 from swarmfill.data.lending import Lender
 from swarmfill.data.spans import Span
 from swarmfill.group.events import IN_ORDER
+from swarmfill.outer.schedule import Schedule
 from swarmfill.state import codec
 from tests.data.updates import restored
 from tests.outer.lockstep import Lockstep
@@ -130,3 +131,17 @@ def test_a_suspect_that_028297a_saved_is_still_one():
     for step in range(200):
         group.sync({"y": IN_ORDER} if step == 50 else {})
     assert sampler.done
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_batch_counts_for_its_tokens_once_under_any_changes_of_the_parts(seed):
+    dice = random.Random(seed)
+    group = Lockstep(Sampler(120), "ab", parts=dice.randint(2, 7), sizes={"x": 11, "y": 6})
+    for _ in range(4):
+        for _ in range(dice.randint(2, 9)):
+            group.sync()
+        parts = dice.randint(1, 7)
+        group.start_again(Sampler(120), "ab", Schedule(parts, parts, parts > 1))
+    for _ in range(150):
+        group.sync()
+    assert group.sampler.done and group.state.tokens == pytest.approx(120)

@@ -355,17 +355,18 @@ def test_a_restore_skips_what_followed_the_checkpoint_and_counts_it(count):
     assert min(count, len(followed)) <= sampler.skipped < count + 10
 
 
-def test_a_skip_covers_the_leases_and_keeps_the_labs_at_their_weights():
+def test_a_skip_covers_the_leases_and_takes_its_count_from_each_labs_stream():
     group = five_labs()
     group.run(50)
     before, sampler = group.sampler.progress(), Sampler.of(group.sampler.state)
-    used = group.lender.used()
+    used, count = group.lender.used(), 200_000 + (2 * 10 + 8) * 105 * 16
     sampler.load_state_dict(sampler.resumed(sampler.state_dict(), 200_000))
     moved = {
-        n: (each.samples - before[n].samples) / 200_000 for n, each in sampler.progress().items()
+        n: (each.samples - before[n].samples) / count for n, each in sampler.progress().items()
     }
-    assert moved == pytest.approx(WEIGHTS, abs=0.01) and not sampler.returned()
-    assert sampler.skipped == Labs(sampler, {}).lender.used() - used > 200_000
+    wanted = {"web": 0.6 / 0.85, "code": 0.25 / 0.85, "clinical": 1, "law": 1}
+    assert moved == pytest.approx(wanted, abs=0.01) and not sampler.returned()
+    assert sampler.skipped == Labs(sampler, {}).lender.used() - used > 3 * count
 
 
 @pytest.mark.parametrize(

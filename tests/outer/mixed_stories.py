@@ -5,6 +5,7 @@ python -m tests.outer.mixed_stories 0 20000
 
 import collections
 import dataclasses
+import math
 import string
 
 from swarmfill import Sampler, Source
@@ -127,10 +128,10 @@ class MixedStory(Story):
                 continue
             assert counts[slot] <= progress[name].samples
             last_weight = source.weight == 1 or source.weight[max(source.weight)]
-            if last_weight and dealt != self.samples:
+            if last_weight and dealt < (self.samples or math.inf):
                 wanted = source.epochs or self.epochs
                 assert progress[name].epochs >= wanted - 0.5 / source.length - 1e-9, "it ends early"
-        assert dealt <= (self.samples or dealt), "it ends late"
+        assert dealt - sampler.state["passed_over"] <= (self.samples or dealt), "it ends late"
         self.seen["given up"] += bool(sampler.state["skipped"])
 
 

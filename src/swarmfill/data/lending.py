@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from swarmfill.data import batch_notes, ledger, spans
+from swarmfill.data import batch_notes, ledger, parts, spans
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.dealing import Deal
 from swarmfill.data.hands import Screen, trusting
@@ -74,6 +74,19 @@ class Lender:
         waiting = (*state["returned"], *state["quarantine"], *state["aside"])
         ahead: int = sum(map(spans.samples_in, waiting)) + state["lent"]
         return max(dealt_in(state) - ahead, 0)
+
+    def could_take(self, idle: Collection[str], holder: Account) -> bool:
+        """Whether any of those workers may read a batch that the holder's lease would give back."""
+        catalog, names = self._sampler.order.catalog, tuple(idle)
+        streams = {catalog.stream_of(span.start) for span in holder.spans} or {0}
+        return any(catalog.readers(stream, names) for stream in streams)
+
+    def is_needed(self, name: str, idle: Collection[str]) -> bool:
+        """Whether that worker has batches to come, and none that those others may read."""
+        if name not in (state := dict(self._sampler.state))["leases"]:
+            return False
+        account = ledger.one(state, name)
+        return bool(account.ahead()) and not self.could_take(idle, account)
 
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
@@ -215,6 +228,7 @@ class Lender:
                     wants[name] = most - count
             pool.set_size(update.size - len(departed))
             if wants:
+                pool.lead = max(pool.lead, ledger.lead(len(accounts), most))
                 deal = Deal(pool, update, tuple(accounts), wants, screen)
                 pace = self._sampler.state["inner_steps"]
                 for name, hand in deal.hands(_watched(accounts), pace, joiners, most).items():
@@ -326,6 +340,11 @@ class Borrower:
     def has_begun(self) -> bool:
         """Whether it has been through any batch of its lease."""
         return self.reached > 0
+
+    def worth(self, batch: Span) -> float:
+        """See `parts.worth`."""
+        cuts = self._sampler.state["parts"] if self._sampler and batch.carried else ()
+        return parts.worth(tuple(cuts), batch.mask) if len(cuts) > 1 else 1.0
 
     def take(self, lease: Lease, anew: bool = False) -> None:
         if anew or not self.holds(lease):

@@ -16,7 +16,7 @@ import xxhash
 from swarmfill.data import catalog, phases
 from swarmfill.data.catalog import Catalog
 from swarmfill.data.phases import Phase
-from swarmfill.data.sources import SOURCE_SPACE
+from swarmfill.data.sources import PLAIN, SOURCE_SPACE
 from swarmfill.data.spans import Span
 
 
@@ -29,6 +29,11 @@ class SampleOrder:
     @property
     def catalog(self) -> Catalog:
         return catalog.from_text(self._state["catalog"])
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        """By the slots of the samples that are `shown`."""
+        return self.catalog.names if self._state["sources"] else (PLAIN,)
 
     def phase(self, position: int) -> Phase | None:
         """None once all its batches are used, which a trainer that lost its lease may not know."""
@@ -113,15 +118,24 @@ class SampleOrder:
                 found.setdefault((places[at] - span.start) // span.size, []).append(indices[at])
         return found
 
-    def source_of(self, sample: int) -> range:
-        """All the samples of that one's source."""
-        slot, index = self.catalog.located(sample)
-        return range(sample - index, sample - index + self.catalog.sources[slot].length)
+    def shown(self, samples: Iterable[int]) -> list[int]:
+        """As a program knows them. A plain sampler's source has any slot after a mixture."""
+        if self._state["sources"] or len(self.catalog.sources) == 1:
+            return list(samples)
+        return [sample % SOURCE_SPACE for sample in samples]
+
+    def source_of(self, shown: int) -> tuple[str, range]:
+        """The name of that sample's source, and all its samples."""
+        if not self._state["sources"]:
+            return PLAIN, range(self._state["length"])
+        slot, index = self.catalog.located(shown)
+        source = self.catalog.sources[slot]
+        return source.name, range(shown - index, shown - index + source.length)
 
     def named(self, samples: Iterable[int]) -> str:
         """For the log."""
         if not self._state["sources"]:
-            return str(list(samples))
+            return str(self.shown(samples))
         kept = self.catalog
         pairs = map(kept.located, samples)
         return ", ".join(f"{kept.sources[slot].name}[{index}]" for slot, index in pairs)

@@ -62,6 +62,29 @@ def reached(cuts: Sequence[str], mask: int, sizes: Sizes) -> list[Range]:
     return _joined(found)
 
 
+@functools.lru_cache(256)
+def worth(cuts: tuple[str, ...], mask: int) -> float:
+    """What a batch with that mask counts for in each part that lacks it, if a fresh one is 1.
+
+    Each cut divides what the earlier cuts have left of the batch among its parts that lacked it.
+    """
+    left, each, earlier = 1.0, 1.0, list[tuple[Cut, int]]()
+    found = list(map(from_text, cuts))
+    firsts = itertools.accumulate((cut.parts for cut in found), initial=0)
+    for cut, first in reversed(list(zip(found, firsts, strict=False))):
+        had = {
+            part
+            for old, carried in earlier
+            for part, sources in enumerate(cut.sources(old))
+            if sources and all(carried >> at & 1 for at in sources)
+        }
+        own = mask >> first & (1 << cut.parts) - 1
+        each = left * cut.parts / max(cut.parts - len(had), 1)
+        left = each * (cut.parts - own.bit_count()) / cut.parts
+        earlier.append((cut, own))
+    return each
+
+
 def moved(start: int, stop: int, source: Sizes, target: Sizes) -> Iterator[Range]:
     """Where those values of `source` lie in `target`, if they do."""
     places = dict(zip(target, itertools.accumulate(target.values(), initial=0), strict=False))

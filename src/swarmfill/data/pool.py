@@ -51,6 +51,7 @@ class BatchPool:
         """The samples that are out for the rest of the run."""
         self.quarantine = [spans.from_text(text) for text in state["quarantine"]]
         self.balance: str = state["balance"]
+        self.lead: int = state["lead"]
         self._passed_over: int = state["passed_over"]
         self._returned = [texts[::-1] for texts in self._by_stream(state["returned"])]
         self._aside = self._by_stream(state["aside"])
@@ -104,6 +105,7 @@ class BatchPool:
             lab_open=lab_open,
             balance=self.balance,
             reserves=self.reserves.saved(),
+            lead=self.lead,
             passed_over=self._passed_over,
             owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
             retrying=bool(retried) or not all(map(self._is_kept_from_last_worker, waiting)),
@@ -181,39 +183,21 @@ class BatchPool:
             log.warning("Skipped %d samples, %s: %s", len(samples), why, self.order.named(samples))
 
     def pass_over(self, count: int) -> None:
-        """Skips the batches that were dealt and reached no weight, and so many fresh samples.
+        """Skips each batch that could hold one of the next `count` samples that the run trains on.
 
-        So none of the next `count` samples that the run would have trained on is ever dealt.
-        That takes the reserves too, and as many samples as could have gone into new ones.
+        Those may all be of any one stream, and lie as far ahead as leases and reserves reach.
         """
-        supply, reach = self.supply, dict(self.reserves.reach(count))
+        supply, passed = self.supply, 0
+        count += self.lead * supply.largest_batch(count)
+        counts = [count + self.reserves.reach(stream, count) for stream in supply.streams]
         self.put(self.reserves.release())
-        unused = self.take_all()
-        passed = 0
-        for span in unused:
-            keeps = span.record.owed or not self.order.exists(span.start)
+        for span in self.take_all():
+            keeps = not self.order.exists(span.start)
             if kept := span.count if keeps else max(span.carried, default=0):
                 self.put([span.cut(0, kept)])
             if kept < span.count:
                 passed += self.order.count(span.cut(kept, span.count))
-        owed, before = [0.0] * len(supply.streams), supply.dealt
-        while (left := before + count - supply.dealt) > 0:
-            weights = [supply.weight(stream) for stream in supply.streams]
-            if not (total := math.fsum(weights)):
-                break
-            stream = max(supply.streams, key=lambda at: (weights[at] > 0, owed[at]))
-            # Steps of a hundredth keep several streams near their weights, however those change.
-            most = left if weights[stream] == total else min(left, count // 100 + 1)
-            span = supply.take(stream, -(-most // supply.batch_size))
-            owed = [
-                a + b / total * (span.stop - span.start) for a, b in zip(owed, weights, strict=True)
-            ]
-            owed[stream] -= span.stop - span.start
-        for stream, more in reach.items():
-            stop = supply.dealt + more
-            while supply.dealt < stop and supply.has_fresh(stream):
-                supply.take(stream, -((supply.dealt - stop) // supply.batch_size))
-        self.note_passed_over(passed + supply.dealt - before, "as the restore asked")
+        self.note_passed_over(passed + supply.pass_over(counts), "as the restore asked")
 
     def note_passed_over(self, count: int, why: str) -> None:
         if count:

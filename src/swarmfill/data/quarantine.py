@@ -43,7 +43,7 @@ _FIRST_WAIT_STEPS, WAIT_STEPS = 8, 32
 """After a batch's worker dies. A wave of preemptions shows itself meanwhile."""
 _PATIENCE_STEPS = 1024
 """A member that is still absent after this many steps is slow and not dead, unless it hangs."""
-_OVERRUNS, _LONGEST_STEP_S = 2, 600.0
+_OVERRUNS, LONGEST_STEP_S = 2, 600.0
 """One overrun is most often a pause of the worker's. A trainer is dropped after the longest."""
 _MAX_UNFIT = 16
 
@@ -69,7 +69,7 @@ def is_deadly_half(record: Record) -> bool:
 def patience_s(batch: Span | None) -> float:
     """How long a trainer may take over it before it counts as hung, if it is known to be slow."""
     overruns = batch.record.overruns if batch else 0
-    return min(4.0 ** min(overruns, 5), _LONGEST_STEP_S) if overruns >= _OVERRUNS else 0.0
+    return min(4.0 ** min(overruns, 5), LONGEST_STEP_S) if overruns >= _OVERRUNS else 0.0
 
 
 def held_size(batch: Span | None) -> float:

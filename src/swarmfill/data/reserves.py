@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 import heapq
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 
 import msgspec
 
@@ -97,14 +97,13 @@ class Reserves:
                 shelf.spans = {}
         return found
 
-    def reach(self, count: int) -> Iterator[tuple[int, int]]:
-        """By stream, how much more may come to be set aside while the run deals `count` samples."""
-        supply = self._supply
-        for stream in filter(supply.has_fresh, supply.streams):
-            room = self._shelves.get(stream, Shelf()).room
-            if room or _windows(supply.present(stream), supply.catalog):
-                growth = int(count * supply.share(stream)) // _GROWTH
-                yield stream, max(room + growth - supply.reserved[stream], 0)
+    def reach(self, stream: int, count: int) -> int:
+        """How much more may come to be set aside while the stream deals `count` samples."""
+        room, sources = self._shelves.get(stream, Shelf()).room, self._supply.catalog.sources
+        own = (each for each in sources if each.stream == stream and not each.dropped)
+        if not (room or any(each.editions[-1].block > 1 for each in own)):
+            return 0
+        return max(room + count // _GROWTH - self._supply.reserved[stream], 0)
 
     def _present(self, stream: int) -> tuple[int, int] | None:
         supply = self._supply

@@ -62,6 +62,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "health": Health({}).saved(),
         "fatal": [],  # The samples that are out for the rest of the run.
         "skipped": 0,
+        "lead": 0,  # How many batches the leases may come to hold: see `ledger.lead`.
         "passed_over": 0,  # How many samples restores have skipped.
     }
 
@@ -75,6 +76,14 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form."""
+    state = _migrated(saved, seed)
+    if "lead" not in saved:
+        counts = ledger.Ledger(state).counts_ahead()
+        state["lead"] = ledger.lead(len(counts), 2 * max(counts.values(), default=0))
+    return state
+
+
+def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
         return {"parts": [], "reserves": "", "reserved": []} | copied(saved)
     if "quarantine" in saved:
@@ -102,7 +111,7 @@ def resumed(
     """
     state = migrated(saved, settings["seed"])
     state["balance"] = balance.renewed(state["balance"])
-    before, old_size = state["made_with"], state["batch_size"]
+    before = state["made_with"]
     changed = {name: new for name, new in settings.items() if not is_same(new, before[name])}
     for name, new in changed.items():
         if name != "sources":
@@ -121,15 +130,15 @@ def resumed(
     if changed:
         pool.put(pool.reserves.release())
     pool.commit()
+    old_size = state["batch_size"]  # A skip may have passed a step of the ramp.
     state |= changed | {"made_with": _DEFAULTS | dict(settings)}
     if changed.keys() & {"batch_size", "ramp"}:
         ramp = settings["ramp"] or ((0, settings["batch_size"]),)
         state["batch_size"] = ramp[sources.stage_at(ramp, dealt_in(state))][1]
-    unfit: set[int] = set()
     if changed.keys() & {"sources", "length", "epochs", "shuffle", "seed", "block"}:
-        unfit = revising.take_sources(state, settings)
-    if unfit:
-        pool, moved = revising.void(state, unfit)
+        revising.take_sources(state, settings)
+    if revising.has_misplaced(state):
+        pool, moved = revising.void(state)
         _put_in_size(moved, pool, state["batch_size"])
         pool.commit()
     pool = BatchPool(state)

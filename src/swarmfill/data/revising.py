@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -28,8 +28,8 @@ _SURELY_SOME = 32
 """A batch that should keep so many samples has some: a weave is never that uneven."""
 
 
-def take_sources(state: dict[str, Any], settings: Mapping[str, Any]) -> set[int]:
-    """Each source goes on from where it was. Gives the slots whose dealt batches may be unfit."""
+def take_sources(state: dict[str, Any], settings: Mapping[str, Any]) -> None:
+    """Each source goes on from where it was."""
     supply = Supply(state)
     old, reached = supply.catalog, supply.reached()
     new = _catalog(old, reached, settings)
@@ -52,12 +52,16 @@ def take_sources(state: dict[str, Any], settings: Mapping[str, Any]) -> set[int]
         supply.begin(stream, replace(present, stage=-1) if goes_on else ended)
     supply.has_fresh(0)
     state |= supply.saved()
-    pairs = enumerate(zip(old.sources, new.sources, strict=False))
-    return {slot for slot, (a, b) in pairs if b.dropped > a.dropped or a.stream != b.stream}
 
 
-def void(state: dict[str, Any], slots: Collection[int]) -> tuple[BatchPool, list[Span]]:
-    """Takes those sources out of the unused batches whose readers may no longer have them.
+def has_misplaced(state: Mapping[str, Any]) -> bool:
+    """Whether a phase still draws on a source that was dropped, or has gone to another stream."""
+    kept = catalog.from_text(state["catalog"])
+    return any(_misplaced(phase, kept) for phase in map(phases.from_text, state["phases"]))
+
+
+def void(state: dict[str, Any]) -> tuple[BatchPool, list[Span]]:
+    """Takes those sources out of the unused batches.
 
     A dropped source's samples are counted as skipped. The others get places in their sources' new
     streams. The caller must put those batches in the pool, and `commit` it. No lease may be out.
@@ -66,10 +70,7 @@ def void(state: dict[str, Any], slots: Collection[int]) -> tuple[BatchPool, list
     unused, before = pool.take_all(), pool.order
     texts, leaving = [], {}
     for phase in map(phases.from_text, state["phases"]):
-        labs = kept.audiences[kept.stream_of(phase.start)]
-        drawn = {slot for slot, count in zip(phase.slots, phase.counts, strict=True) if count}
-        held = drawn.intersection(slots).difference(phase.void)
-        unfit = {slot for slot in held if not _may_read(labs, kept.sources[slot], kept)}
+        unfit = _misplaced(phase, kept)
         leaving[phase.start] = {slot for slot in unfit if not kept.sources[slot].dropped}
         texts.append(replace(phase, void=tuple(sorted({*phase.void, *unfit}))).to_text())
     state |= {"phases": texts, "returned": [], "quarantine": [], "aside": []}
@@ -117,9 +118,10 @@ def _move(state: dict[str, Any], pieces: list[tuple[int, Span]]) -> list[Span]:
     return moved
 
 
-def _may_read(labs: tuple[str, ...], source: Kept, kept: Catalog) -> bool:
-    own = kept.audiences[source.stream]
-    return not source.dropped and (not own or (bool(labs) and {*labs} <= {*own}))
+def _misplaced(phase: Phase, kept: Catalog) -> set[int]:
+    drawn = {slot for slot, count in zip(phase.slots, phase.counts, strict=True) if count}
+    stream, held = kept.stream_of(phase.start), drawn.difference(phase.void)
+    return {at for at in held if kept.sources[at].dropped or kept.sources[at].stream != stream}
 
 
 def not_empty(span: Span, pool: BatchPool) -> Iterator[Span]:

@@ -155,7 +155,8 @@ class Settlement:
         """Gives up as little of it as it can, and gives what is to be tried again."""
         pool, record = self._pool, batch.record
         samples, where = pool.order.samples(batch), " and ".join(record.workers)
-        named = [index for index in samples if index in note.samples]
+        pairs = zip(samples, pool.order.shown(samples), strict=True)
+        named = [index for index, shown in pairs if shown in note.samples]
         if 0 < len(named) < len(samples):
             pool.skip(named, f"which failed on {where}")
             without = (*record.without, *named)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import bisect
 import functools
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import xxhash
@@ -100,6 +100,35 @@ class Supply:
         span = Span(start, size, min(count, left // size)) if left >= size else Span(start, left)
         self.move(stream, span.stop)
         return span
+
+    def largest_batch(self, within: int) -> int:
+        """The largest size while so many more samples are dealt."""
+        ramp = self._state["ramp"]
+        coming = (size for at, size in ramp if self.dealt < at <= self.dealt + within)
+        return max((self.batch_size, *coming))
+
+    def pass_over(self, counts: Sequence[int]) -> int:
+        """Moves each stream on by its count, and says how far they have gone together.
+
+        Each meets the changes of weights as if no other gave anything. So no source could have
+        come further in that many of the run's samples, whichever labs were fast or away.
+        """
+        began, passed, over = self.dealt, 0, [0] * len(counts)
+        clock, end = began, min(began + max(counts), self._state["samples"] or math.inf)
+        while clock < end:
+            self.dealt, self._ends = clock, []
+            until = int(min(end, self._next_change() or end))
+            stops = [min(until, began + count) for count in counts]
+            fronts = [clock + each for each in over]
+            # The next weights come early once all are used up, and may open a stream again.
+            while behind := [s for s in self.streams if fronts[s] < stops[s] and self.has_fresh(s)]:
+                self.dealt = fronts[stream := behind[0]]
+                span = self.take(stream, -((self.dealt - stops[stream]) // self.batch_size))
+                fronts[stream], self.dealt = self.dealt, clock
+                passed += span.stop - span.start
+            clock, over = until, [max(front - until, 0) for front in fronts]
+        self.dealt, self._ends = began + passed, []
+        return passed
 
     def until_change(self, count: int) -> int:
         """So many batches, or as many as reach the next change of the weights or of their size."""

@@ -117,7 +117,8 @@ class Books(Generic[T]):
     def trained(self, batch: Span | None, work: Work | None, gradient_norm: float) -> None:
         """Notes an inner step. It has no `work` if it was skipped."""
         if work:
-            work = work._replace(excuse=self._excuses.of_step(batch, gradient_norm))
+            tokens = work.weight * (self._borrower.worth(batch) if batch else 1.0)
+            work = work._replace(excuse=self._excuses.of_step(batch, gradient_norm), tokens=tokens)
             carried = batch.mask if batch else 0
             for part, before in enumerate(self.unsent):
                 self.unsent[part] = before if carried >> part & 1 else before.plus(work)

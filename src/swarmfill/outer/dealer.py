@@ -96,10 +96,9 @@ class Dealer:
         lagging = {n for each in headers.values() for n in each.lagging if n in self._absent_at}
         most = MOST_ROUNDS_OWED * self._schedule.inner_steps
         overdue = accounts.far_behind(most)
-        # A trainer that only pauses or lags keeps its batches, unless another has none.
+        # A trainer that only pauses or lags keeps its batches, unless one with none may read them.
         counts = accounts.counts_ahead() if hung or lagging else {}
-        if any(
-            not count and name in headers and name not in hung for name, count in counts.items()
-        ):
-            overdue |= hung | lagging
+        if idle := [n for n in headers if counts.get(n) == 0 and n not in hung]:
+            slow = (name for name in hung | lagging if name in accounts)
+            overdue |= {name for name in slow if self._lender.could_take(idle, accounts[name])}
         return overdue

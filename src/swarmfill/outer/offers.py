@@ -34,10 +34,12 @@ class Work(NamedTuple):
     moves: int = 0
     """Those of the steps that had a gradient."""
     excuse: Excuse = Excuse()
+    tokens: float = 0.0
+    """The `weight`, less what had counted under other parts."""
 
     def plus(self, other: Work) -> Work:
         sums = self.steps + other.steps, self.weight + other.weight, self.moves + other.moves
-        return Work(*sums, self.excuse.plus(other.excuse))
+        return Work(*sums, self.excuse.plus(other.excuse), self.tokens + other.tokens)
 
 
 class Copy(NamedTuple, Generic[T]):
@@ -126,7 +128,7 @@ class Offers(Generic[T]):
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
         self.are_plain &= (discount := memory.discount(self._name, claim.life)) == 1
         weight = self._weight(work) * discount
-        return Entry(weight, staged.reached, offer.still, claim, tokens=work.weight), offer.rows
+        return Entry(weight, staged.reached, offer.still, claim, tokens=work.tokens), offer.rows
 
     def owed(self, work: Work) -> float:
         """See `Entry.owed`."""

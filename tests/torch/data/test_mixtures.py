@@ -1,5 +1,6 @@
 """Loading a mixture's batches, on real workers and beside a source whose storage is away."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -129,6 +130,36 @@ def test_data_sets_that_do_not_fit_are_named(labs):
 def test_a_stream_is_refused_with_what_to_use(stream):
     with pytest.raises(ConfigError, match=r"cannot seek.*__getitem__.*streaming=True"):
         Loader(Sampler(90), stream, {})
+
+
+def test_a_source_that_gives_whole_batches_is_refused_in_a_mixture():
+    class Columns(list):
+        def __getitems__(self, indices):
+            return {"ids": indices, "labels": indices}
+
+    sampler = Sampler({"a": Source(8), "b": Source(8)}, 4)
+    loader = Loader(sampler, dict.fromkeys("ab", Columns(range(8))), {"collate_fn": list})
+    with pytest.raises(ConfigError, match="'a' gives a whole batch"):
+        loader.load(0, 1, 0)
+
+
+@pytest.mark.usefixtures("unhurried")
+def test_plain_diloco_waits_for_a_pause_in_a_labs_last_data(labs):
+    def life(config, *names):
+        own = Source(30, labs=["oslo"], weight=1)
+        replica, model = adapter(DiLoCo, web=Source(90, epochs=0.1, weight=100), own=own)
+        with replica.join(config) if config.neighbors else replica.found(config, size=2) as worker:
+            tried = []
+            for batch in worker.batches({name: DATA[name] for name in names}):
+                tried += batch.tolist()
+                time.sleep(5 * (sum(each >= 100 for each in tried) == 24))
+                model(torch.ones(16)).sum().backward()
+                worker.commit()
+            return [each for each in tried if each >= 100]
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(life, labs[1], "web")
+        assert sorted(life(labs[0], "web", "own")) == list(DATA["own"])
 
 
 def test_each_source_is_told_its_own_epoch():

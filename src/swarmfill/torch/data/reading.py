@@ -6,7 +6,7 @@ import contextlib
 import itertools
 import operator
 import random
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset, get_worker_info
 
 from swarmfill.data.sampler import Batch
+from swarmfill.errors import ConfigError
 
 
 class Probe(NamedTuple):
@@ -130,7 +131,13 @@ class Reader(Dataset[Any]):
             return _read(self._dataset, list(batch))
         samples = []
         for name, pairs in itertools.groupby(batch.located, operator.itemgetter(0)):
-            samples += _read(self._dataset[name], [index for _, index in pairs])
+            own = _read(self._dataset[name], indices := [index for _, index in pairs])
+            if isinstance(own, Mapping) or len(own) != len(indices):
+                raise ConfigError(
+                    f"The source {name!r} gives a whole batch from __getitems__, which cannot be "
+                    "mixed with other sources' samples. Let it give a list of samples."
+                )
+            samples += own
         return samples
 
 

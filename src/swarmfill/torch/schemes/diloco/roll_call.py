@@ -63,6 +63,12 @@ def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:
     return {name: each for name, each in working.items() if each.leads} or working
 
 
+def idle_others(answers: Mapping[str, Answer], name: str) -> list[str]:
+    """The workers but that one whose trainers rest. There are none while any of them works."""
+    others = {other: each for other, each in answers.items() if other != name and not each.hung}
+    return [] if pace_setters(others) else list(others)
+
+
 def closes(answers: Mapping[str, Answer]) -> bool:
     """Whether the faster half has really finished the round, and is not just expected to."""
     if any(each.starting for each in answers.values()):

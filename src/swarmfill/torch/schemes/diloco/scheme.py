@@ -7,7 +7,7 @@ import functools
 import logging
 import math
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -281,7 +281,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             if new := [n for n in answers if n not in hung and n not in lender.holders]:
                 self._lend(lender, update, {name: answers[name] for name in new})
         if self._sync_thread:
-            self._sync_thread.called(answers)
+            self._sync_thread.called(answers, self._is_needed)
+
+    def _is_needed(self, name: str, idle: Collection[str]) -> bool:
+        return bool(self._lender and self._lender.is_needed(name, idle))
 
     def _put_off(self, update: Update, answers: Mapping[str, Answer], screening: Screening) -> None:
         if lender := self._lender:

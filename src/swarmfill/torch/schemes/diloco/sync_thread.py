@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from swarmfill.data.spans import Span
 from swarmfill.outer import notes
 from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, length
+from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, idle_others, length
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.worker import api
 
@@ -90,6 +90,8 @@ class PlainSyncThread(SyncThread):
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
         self._renew = False
+        self._is_needed = False
+        """Every other trainer rests, and may not read this one's batches."""
         self.pending = False
         """See `Answer`. The trainer sets it."""
 
@@ -156,9 +158,13 @@ class PlainSyncThread(SyncThread):
 
     # Its own thread.
 
-    def called(self, answers: Mapping[str, Answer]) -> None:
-        """Comes at the end of a roll call's `apply`."""
+    def called(
+        self, answers: Mapping[str, Answer], is_needed: Callable[[str, Collection[str]], bool]
+    ) -> None:
+        """Comes at the end of a roll call's `apply`. See `Lender.is_needed`."""
+        idle = idle_others(answers, self._core.name)
         with self._changed:
+            self._is_needed = bool(idle) and is_needed(self._core.name, idle)
             before, self._round = self._round, self._standing()
             self._timetable.heard(time.monotonic(), answers, self._core.name, self._round.closing)
             if before.lease and self._round.lease and before.lease[0] != self._round.lease[0]:
@@ -234,6 +240,10 @@ class PlainSyncThread(SyncThread):
                 answer = answer._replace(
                     starting=True
                 )  # The others end this round without warning.
+            if self._is_needed and answer.hung and not self._core.controls.handover:
+                # Ending the round would drop its work, and give nobody a batch.
+                is_in_time = self._timetable.busy_s(now) < quarantine.LONGEST_STEP_S
+                answer = answer._replace(starting=is_in_time)
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
             stuck_on = batch.start if batch and self._timetable.overruns(now) else -1
