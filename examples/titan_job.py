@@ -9,6 +9,8 @@ import torch
 from torch.distributed.fsdp import FSDPModule
 from torchtitan.tools import utils
 
+from swarmfill.torch.compat.timeouts import supply_set_timeout
+
 LENGTH, VOCABULARY, WIDTH, ROPE = 32, 128, 32, 8
 SAMPLES = torch.tensor(list(inspect.getsource(inspect).encode("ascii", "replace")))
 SAMPLES = SAMPLES.unfold(0, LENGTH + 1, LENGTH)
@@ -33,7 +35,7 @@ def run_on_cpu():
 
     # FlexAttention has no backward pass on a CPU, and gloo cannot scale as it sums.
     config_utils.get_attention_config = lambda _: attention.ScaledDotProductAttention.Config()
-    torch.distributed.set_timeout, divide = nothing, FSDPModule.set_gradient_divide_factor
+    divide = FSDPModule.set_gradient_divide_factor
 
     def divide_afterwards(module, factor):
         divide(module, factor)
@@ -44,6 +46,7 @@ def run_on_cpu():
 
 if not torch.accelerator.is_available():
     run_on_cpu()
+supply_set_timeout()  # For torchtitan's own Trainer, on any device. Swarmfill's does it by itself.
 
 from torchtitan.components.tokenizer import BaseTokenizer  # noqa: E402
 from torchtitan.models import deepseek_v3  # noqa: E402

@@ -259,6 +259,10 @@ class Sampler:
         state = self._shown().state
         return int(state["skipped"] + state["passed_over"])
 
+    def shown_state(self) -> dict[str, Any]:
+        """For adapters: the state as the program sees it, which is the same on all of its ranks."""
+        return dict(self._shown().state)
+
     def state_dict(self) -> dict[str, Any]:
         return resuming.copied(self.state)
 

@@ -38,6 +38,8 @@ class Course:
         self._planned, self._end, self._patience = samples_per_step, end, patience
         self._reached = self._commits = 0
         self._warned_of = 0.0
+        self.made_for: int | None = None
+        """The samples for which the schedule was made, if it is to be stretched to the run's."""
 
     def restart(self) -> None:
         """The group's state has been loaded, and may be an earlier one."""
@@ -54,6 +56,7 @@ class Course:
         samples = place.samples + place.unreported * place.samples_per_step
         if place.total is not None:
             samples = min(samples, place.total - 1)
+            samples = samples * (self.made_for or place.total) // place.total
         self._reached = max(self._reached, samples // self._planned)
         return self._reached
 
@@ -62,7 +65,7 @@ class Course:
         if self._end is None or not place.total:
             return 0.0
         if self._planned:
-            covered = self._end * self._planned
+            covered = self._end * self._planned * place.total // (self.made_for or place.total)
         else:
             ahead = max(self._end - place.step, 0) + place.unreported
             covered = place.samples + ahead * place.samples_per_step

@@ -143,7 +143,7 @@ def refused_by_hugging_face(config):
         Trainer(llama(), trainer.args, train_dataset=Stream(), swarm=swarm)
     weighted = type("Weighted", (Trainer,), {"_get_train_sampler": lambda *_: [0] * 8})
     with pytest.raises(ConfigError, match="_get_train_sampler"):
-        weighted(llama(), trainer.args, train_dataset=trainer.train_dataset, swarm=swarm)
+        weighted(llama(), trainer.args, train_dataset=trainer.train_dataset, swarm=swarm).train()
     with torch.device("meta"):
         blank = llama()
     with pytest.raises(ConfigError, match="meta device"):

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 import os
 import signal
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,10 +16,12 @@ import torch
 import torch.distributed as dist
 
 from swarmfill.config import Config, require_whole
+from swarmfill.data import length
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.sources import Source
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.outer.early_state import prepare
+from swarmfill.torch.connectors import first_rank
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
 from swarmfill.torch.state.names import peeled
@@ -35,13 +38,15 @@ _LAST_WRITERS = 3
 class Plan(NamedTuple):
     """What the tool's own settings say of the data."""
 
-    length: int
+    sampler: Sampler
     batch_size: int
     """A whole worker's, with its ranks and its accumulation."""
     samples: int
-    """The whole run's."""
-    seed: int = 0
-    shuffle: bool = True
+    """Those of a run that has always had these settings. The tool's schedule is made for them."""
+    steps: int
+    """The same, in steps of all planned workers."""
+    epochs: float | None
+    """None if the run goes by steps."""
 
 
 class Swarm:
@@ -49,9 +54,9 @@ class Swarm:
 
     The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
     `how_to_start`. A founder waits until the run has `founders` members. With `sources`, the
-    trainer's data set is a dict of those. `skip_samples` is for a restore. Without `saves`, it
-    leaves all checkpoints to the holders. `options` are those of `StreamingDiLoCo` and `Sampler`,
-    and `config` is `Config.load()` by default.
+    trainer's data set is a dict of those. `skip_samples` is for a restore that `found` orders.
+    Without `saves`, it leaves all checkpoints to the holders. `options` are those of
+    `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
     """
 
     def __init__(
@@ -72,17 +77,25 @@ class Swarm:
         self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
         self._founders, self._options = require_whole("founders", founders, 1), options
         self._sampling = {name: options.pop(name) for name in _THE_SAMPLERS if name in options}
-        self._sources, self._skip_samples, self._saves = sources, skip_samples, saves
+        self._sources, self._saves = sources, saves
         self._config = config or Config.load()
         self._leads = not (dist.get_rank() if _has_ranks() else int(os.environ.get("RANK", 0)))
         self._may_found = orders.FOUND.exists()
-        self._order: orders.Order = "join"
-        if self._leads:
-            self._order = orders.how_to_start(self._config, checkpoint, closed)
+
+        def decide() -> tuple[orders.Order, bool]:
+            order = orders.how_to_start(self._config, checkpoint, closed)
             prepare(self._config)
+            return order, order == "restore" and orders.FOUND.exists()
+
+        self._order, was_ordered = first_rank.answer(decide)
+        self._skip_samples = skip_samples if was_ordered else 0
+        """A closed job restores with nobody there to take the argument out."""
         self._noticed = threading.Event()
         self._has_begun = False
         self._replica: StreamingDiLoCo
+        self._plan: Plan
+        self._length = 0
+        """The run's samples. They are not the plan's if its sources have changed, or end sooner."""
         self.worker: Worker
         """From the start of the training."""
         self.writes = False
@@ -107,26 +120,57 @@ class Swarm:
 
     def is_new(self) -> bool:
         """Whether the tool's own weights begin a run."""
-        if _has_ranks():
-            said = [self._order]
-            dist.broadcast_object_list(said, 0)
-            self._order = said[0]
         return self._order == "new"
+
+    def plan(
+        self,
+        dataset: Any,
+        batch_size: int,
+        *,
+        steps: int | None = None,
+        epochs: float | None = None,
+        seed: int = 0,
+        shuffle: bool = True,
+    ) -> Plan:
+        """The run has so many `steps` of all planned workers, or else so many `epochs`.
+
+        Those are the default for the sources that have none of their own.
+        """
+        given: dict[str, Any] = {"shuffle": True, **self._sampling}
+        given["shuffle"] &= shuffle
+        per_step, count = self.workers * batch_size, self.length_of(dataset)
+        most, epochs = (steps * per_step, None) if steps else (None, epochs)
+        data = self._sources or count
+        sampler = Sampler(data, batch_size, epochs=epochs, samples=most, seed=seed, **given)
+        if (samples := most or length.expected(sampler.state)) is None:
+            raise ConfigError(
+                "A source with epochs=math.inf is never used up, so no number of epochs ends this "
+                "run. Nothing was started. Set max_steps, or give that source a number of epochs."
+            )
+        return Plan(sampler, batch_size, samples, math.ceil(samples / per_step), epochs)
 
     @contextlib.contextmanager
     def training(
-        self, model: torch.nn.Module, optimizer: Any, scheduler: Any, plan: Plan, **options: Any
+        self,
+        model: torch.nn.Module,
+        optimizer: Any,
+        scheduler: Any,
+        plan: Plan,
+        step_all: Callable[[], object] | None = None,
+        **options: Any,
     ) -> Iterator[Worker]:
         """Spans the tool's loop. Afterwards the model has the group's weights.
 
-        After a SIGTERM it saves, and raises `SystemExit`, since the training is not finished.
+        `step_all` is the tool's way to step its optimizers. After a SIGTERM it saves, and raises
+        `SystemExit`, since the training is not finished.
         """
         if self._has_begun:
             raise ConfigError("A Swarm trains once. Start the program again, or make another.")
-        self._has_begun, _ = True, self.is_new()
-        options |= {"sampler": (sampler := self._sampler(plan)), **self._options}
+        self._has_begun, self._plan = True, plan
+        options |= {"sampler": plan.sampler, **self._options}
         options["samples_per_step"] = self.workers * plan.batch_size
         self._replica = replica = StreamingDiLoCo(model, optimizer, scheduler, **options)
+        replica.serve_tool(plan.samples, step_all)
         ranks = replica.team.node.size if replica.team else 1
         if _has_ranks() and dist.get_world_size() != ranks:
             raise ConfigError(
@@ -134,22 +178,23 @@ class Swarm:
                 "FSDP2 or DDP, and no pipeline stages."
             )
         with self._entered(replica) as self.worker, _noting(self._noticed):
-            if (size := sampler.extent[0]) != plan.batch_size:
-                raise ConfigError(
-                    f"This worker's batch has {plan.batch_size} samples, and the run's has {size}. "
-                    "Nothing was trained. Make up the difference by accumulation."
-                )
+            self._compare_with_run(plan)
             name, step, address = self.worker.name, self.worker.step, self.worker.address
             if self._leads:
                 log.info("%s is a member at step %d, on %s (%s)", name, step, address, self._order)
+            if self._skip_samples:  # No later restore repeats the skip, so it must find it made.
+                self.save(self.worker.rank + 1)
             yield self.worker
-            self.writes = self.worker.rank == 0
-            if self.writes or self._noticed.is_set():
+            is_first = self.worker.rank == 0
+            if is_first or self._noticed.is_set():
                 self._save()
             else:
                 self.save(_LAST_WRITERS)
         if self._noticed.is_set():
             raise SystemExit
+        self.writes = first_rank.answer(
+            lambda: replica.closer == name if replica.closer else is_first
+        )
         peeled(model)[-1].load_state_dict(replica.synced(), strict=False)
 
     def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
@@ -159,9 +204,17 @@ class Swarm:
             if self._noticed.is_set():
                 return
 
-    def samples_reached(self) -> int:
-        """The schedule also counts the group's samples that have yet to be reported."""
-        return max(self.worker.samples_used, self._replica.scheduled_samples())
+    def progress(self) -> tuple[float, int]:
+        """The epochs that the group has been through, and the samples that it has left.
+
+        The schedule also counts the group's samples that have yet to be reported.
+        """
+        plan, total = self._plan, self._length
+        scheduled = self._replica.scheduled_samples() * total // plan.samples
+        samples = max(self.worker.samples_used, scheduled)
+        if plan.epochs and self._sources:  # Each of those has epochs of its own.
+            return samples * plan.epochs / total, total - samples
+        return samples / plan.sampler.length, total - samples
 
     def save(self, writers: int = 1) -> None:
         """When the tool would write a checkpoint. So many workers of the lowest ranks do."""
@@ -177,13 +230,26 @@ class Swarm:
         if self._saves and (saved := self.worker.save(self.checkpoint)) and self._leads:
             log.info("Saved step %d as %s", self.worker.step, saved)
 
-    def _sampler(self, plan: Plan) -> Sampler:
-        given: dict[str, Any] = {"shuffle": True, **self._sampling}
-        given["shuffle"] &= plan.shuffle
-        data = self._sources or plan.length
-        return Sampler(
-            data, plan.batch_size, epochs=None, samples=plan.samples, seed=plan.seed, **given
-        )
+    def _compare_with_run(self, plan: Plan) -> None:
+        """The plan's sampler now has the run's state, which is the same on every rank."""
+        state = plan.sampler.shown_state()
+        if (size := state["batch_size"]) != plan.batch_size:
+            raise ConfigError(
+                f"This worker's batch has {plan.batch_size} samples, and the run's has {size}. "
+                "Nothing was trained. Make up the difference by accumulation."
+            )
+        self._length = length.expected(state) or plan.samples
+        steps = math.ceil(self._length / (self.workers * size))
+        if self._leads and not plan.epochs and steps != plan.steps:
+            is_cut = self._length < (state["samples"] or math.inf)
+            log.warning(
+                "The trainer's settings ask for %d steps, but %s after %d. The learning rate's "
+                "schedule is fitted to those. To change the run's length, %srestore or hand over.",
+                plan.steps,
+                "the sources are used up" if is_cut else "the run was founded to end",
+                steps,
+                "give its sources more epochs, and " * is_cut,
+            )
 
     def _entered(self, replica: StreamingDiLoCo) -> Worker:
         if self._order == "join":

@@ -3,28 +3,52 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import functools
+import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
 import transformers
+from accelerate.utils import send_to_device
+from transformers.distributed.fsdp import is_fsdp_managed_module
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.versions import require_names
+from swarmfill.torch.connectors import train_loader
+from swarmfill.torch.connectors.overrides import replaced
 from swarmfill.torch.connectors.swarm import Plan, Swarm, next_step
+from swarmfill.torch.data.reading import Micro
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.state.emptied import mark_emptied
 from swarmfill.torch.state.meta import Unset
 
+log = logging.getLogger(__name__)
+
+_CLIPS = "commit() measures and clips the gradient. Use max_grad_norm"
+REPLACED = {
+    "_inner_training_loop": "its own loop takes that one's place. Use callbacks",
+    "_run_epoch": "its own loop takes that one's place. Use callbacks",
+    "set_initial_training_values": "the run's length is the group's. Use max_steps",
+    "_track_num_input_tokens": "the group counts the labels",
+    "_clip_grad_norm": _CLIPS,
+    "_get_grad_norm": _CLIPS,
+    "_mixed_mesh_grad_norm": _CLIPS,
+    "_has_mixed_mesh_grads": _CLIPS,
+}
+"""The methods that the tool's loop would call and this one does not, with the reasons."""
+UNWRITTEN = "_save_checkpoint", "_save_optimizer_and_scheduler", "_save_scaler", "_save_rng_state"
+"""Those that only write the tool's checkpoints. Libraries of trainers replace them."""
+
 require_names(
     transformers,
     {
-        transformers.Trainer: "_inner_training_loop _init_training_state _prepare_for_training "
-        "_maybe_log_save_evaluate _finalize_training _save_checkpoint _get_num_items_in_batch "
-        "_track_num_input_tokens _get_learning_rate _evaluate _prepare_inputs _get_train_sampler"
+        transformers.Trainer: "_init_training_state _prepare_for_training _maybe_log_save_evaluate "
+        "_finalize_training _get_learning_rate _evaluate _defer_fsdp_gradient_reduction "
+        "_inner_training_loop _save_checkpoint"
     },
 )
 
@@ -57,20 +81,25 @@ class Trainer(transformers.Trainer):
     def _inner_training_loop(self, **given: Any) -> Any:
         if self.swarm.is_new() and self._is_blank:
             raise ConfigError("Cannot begin a run: the model was built on the meta device.")
+        self._require_possible()
+        for name in filter(self._replaces, UNWRITTEN):
+            log.warning("%s is never called, since the checkpoints are Swarmfill's.", name)
         args, loader = self.args, self.get_train_dataloader()
-        plan, ignored_keys = self._plan(), given.get("ignore_keys_for_eval")
-        steps = math.ceil(plan.samples / (plan.batch_size * self.swarm.workers))
-        epochs = math.ceil(plan.samples / plan.length)
-        self._init_training_state(steps, math.ceil(steps / epochs), epochs, None, None)
-        model, _ = self._prepare_for_training(steps, loader, None)
+        data, ignored_keys = train_loader.followed(loader), given.get("ignore_keys_for_eval")
+        plan = self._plan(data)
+        epochs = math.ceil(plan.epochs or plan.samples / plan.sampler.length)
+        self._init_training_state(plan.steps, math.ceil(plan.steps / epochs), epochs, None, None)
+        model, _ = self._prepare_for_training(plan.steps, loader, None)
         mark_emptied(model.modules() if self._is_blank else ())
         parts = model, self.optimizer, self.lr_scheduler, plan
-        with self.swarm.training(*parts, clip_norm=args.max_grad_norm or None) as worker:
+        clip_norm = args.max_grad_norm if args.max_grad_norm > 0 else None
+        model.zero_grad()
+        with self.swarm.training(*parts, clip_norm=clip_norm) as worker:
             began = time.time()
             self._begin(worker.step, plan, ignored_keys)
             attend = functools.partial(self._attend, model, ignored_keys, began)
-            for microbatches in self.swarm.batches(loader.dataset, **self._loading(loader)):
-                self._step(model, microbatches, plan)
+            for dealt in self.swarm.batches(data.dataset, **data.options):
+                self._step(model, dealt, plan)
                 attend()
                 if int(self.state.epoch) > self._epoch and self._epoch + 1 < epochs:
                     self._tell("on_epoch_end")
@@ -89,40 +118,43 @@ class Trainer(transformers.Trainer):
         # It takes the whole run's samples, and scales them to the steps that were taken here.
         return self._finalize_training(None, plan.batch_size * self.state.max_steps, began)
 
-    def _plan(self) -> Plan:
-        args, length = self.args, self.swarm.length_of(self.train_dataset)
-        size = self.get_total_train_batch_size(args)
-        by_steps = args.max_steps * size * self.swarm.workers
-        samples = by_steps if by_steps > 0 else round(args.num_train_epochs * length)
-        seed = args.seed if args.data_seed is None else args.data_seed
-        return Plan(length, size, samples, seed, args.train_sampling_strategy == "random")
-
-    def _loading(self, loader: Any) -> dict[str, Any]:
-        names = "num_workers", "pin_memory", "prefetch_factor", "multiprocessing_context"
-        collate = functools.partial(_collated, loader.collate_fn, self._train_batch_size)
-        return {name: getattr(loader, name) for name in names} | {"collate_fn": collate}
+    def _plan(self, data: train_loader.Followed) -> Plan:
+        args = self.args
+        size = self.get_total_train_batch_size(args) // self._train_batch_size * data.size
+        return self.swarm.plan(
+            data.dataset,
+            size,
+            steps=max(args.max_steps, 0),
+            epochs=args.num_train_epochs,
+            seed=args.seed if args.data_seed is None else args.data_seed,
+            shuffle=data.shuffles,
+        )
 
     def _begin(self, step: int, plan: Plan, ignored_keys: list[str] | None) -> None:
         state = self.state
         state.global_step = self._initial_global_step = self._globalstep_last_logged = step
-        self._initial_num_input_tokens_seen = 0
         self._tr_loss = torch.zeros((), device=self.args.device)
         self._total_loss_scalar, self._rate = 0.0, self._get_learning_rate()
         self._follow_data(plan)
+        self._initial_num_input_tokens_seen = state.num_input_tokens_seen
         self._epoch = int(state.epoch)
         self._tell("on_train_begin")
         if self.args.eval_on_start:
             self._evaluate(None, ignored_keys, skip_scheduler=True)
         self._tell("on_epoch_begin")
 
-    def _step(self, model: Any, microbatches: list[Any], plan: Plan) -> None:
+    def _step(self, model: Any, dealt: Sequence[Micro], plan: Plan) -> None:
         args, state, worker = self.args, self.state, self.swarm.worker
+        microbatches, items = self._gathered(dealt)
+        weight = _labels_in(microbatches)
+        weight = sum(each.samples for each in dealt) if weight is None else weight
         self._tell("on_step_begin")
-        loss = self.accelerator.reduce(self._backward(model, microbatches), "mean")
+        loss = self.accelerator.reduce(self._backward(model, microbatches, items), "mean")
         self._tell("on_pre_optimizer_step")
         self._rate = self._get_learning_rate()
-        worker.commit(loss, self._weight(microbatches) or NO_WEIGHT)
+        worker.commit(loss, weight or NO_WEIGHT)
         self._tell("on_optimizer_step")
+        model.zero_grad()
         if is_logged := bool(loss.isfinite() or not args.logging_nan_inf_filter):
             self._tr_loss += loss
         intervals = (
@@ -137,41 +169,49 @@ class Trainer(transformers.Trainer):
         self._follow_data(plan)
         self._tell("on_step_end")
 
-    def _backward(self, model: Any, microbatches: list[Any]) -> torch.Tensor:
-        args, accelerator = self.args, self.accelerator
-        items = self._get_num_items_in_batch(microbatches, args.device)
+    def _gathered(self, dealt: Sequence[Micro]) -> tuple[list[Any], Any]:
+        """The step's microbatches, and the count by which their losses are divided."""
+        device, non_blocking = self.args.device, self.accelerator.non_blocking
+        left = (send_to_device(each.batch, device, non_blocking) for each in dealt)
+        microbatches, items = self.get_batch_samples(left, len(dealt), device)
+        if list(left) or not microbatches:
+            raise ConfigError(
+                "get_batch_samples has left out batches that the group would count as used. "
+                "Nothing was committed. Make it take all `num_batches`, and give at least one."
+            )
+        return list(microbatches), items
+
+    def _backward(self, model: Any, microbatches: list[Any], items: Any) -> torch.Tensor:
+        """A rank with a short share first takes steps with no weight, for the collectives' sake."""
+        args, total = self.args, torch.zeros((), device=self.args.device)
         self.current_gradient_accumulation_steps = len(microbatches)
-        reduces_each = accelerator.gradient_state.plugin_kwargs.get("sync_each_batch")
-        accumulating = contextlib.nullcontext if reduces_each else accelerator.no_sync
-        # A rank with a short share still takes part in every collective.
         for _ in range(len(microbatches), args.gradient_accumulation_steps * (args.world_size > 1)):
-            with accumulating(model):
-                with self.compute_loss_context_manager():
-                    loss = self.compute_loss(model, self._prepare_inputs(dict(microbatches[0])))
-                accelerator.backward(loss * 0)
-        total = torch.zeros((), device=args.device)
+            with self._reducing(model, False), _without_gradient(self.accelerator):
+                self.training_step(model, copy.deepcopy(microbatches[0]), items)
+            self._tell("on_substep_end")
         for at, inputs in enumerate(microbatches, 1):
-            accelerator.gradient_state._set_sync_gradients(is_last := at == len(microbatches))
-            with contextlib.nullcontext() if is_last else accumulating(model):
+            with self._reducing(model, is_last := at == len(microbatches)):
                 total += self.training_step(model, inputs, items)
             self.current_flos += float(self.floating_point_ops(inputs))
             if not is_last:
                 self._tell("on_substep_end")
         return total
 
-    def _weight(self, microbatches: Sequence[Any]) -> int:
-        """The tokens that have a label, or else the samples."""
-        name = getattr(self.model, "main_input_name", "input_ids")
-        if all(torch.is_tensor(each.get("labels")) for each in microbatches):
-            return sum(int(each["labels"].ne(_IGNORED_LABEL).sum()) for each in microbatches)
-        return sum(len(each[name]) if name in each else 1 for each in microbatches)
+    def _reducing(self, model: Any, is_last: bool) -> Any:
+        """Spans a microbatch, as in the tool's loop."""
+        (state := self.accelerator.gradient_state)._set_sync_gradients(is_last)
+        if is_last or state.plugin_kwargs.get("sync_each_batch"):
+            return contextlib.nullcontext()
+        if self.is_distributed_loading_by_transformers and is_fsdp_managed_module(self.model):
+            return self._defer_fsdp_gradient_reduction()
+        return self.accelerator.no_sync(model)
 
     def _follow_data(self, plan: Plan) -> None:
         """The run ends with its data, so `max_steps` is a forecast that always lies ahead."""
-        state, worker, samples = self.state, self.swarm.worker, self.swarm.samples_reached()
-        left = (plan.samples - samples) / (plan.batch_size * worker.size)
-        state.max_steps = state.global_step + max(math.ceil(left), 1)
-        state.epoch = samples / plan.length
+        state, worker = self.state, self.swarm.worker
+        state.epoch, left = self.swarm.progress()
+        steps = math.ceil(left / (plan.batch_size * worker.size))
+        state.max_steps = state.global_step + max(steps, 1)
         if self.args.include_num_input_tokens_seen != "no":
             state.num_input_tokens_seen = worker.tokens_used
 
@@ -202,18 +242,34 @@ class Trainer(transformers.Trainer):
             f"the optimizer {args.optim}, which steps in the backward pass": (
                 "lomo" in args.optim or "layerwise" in args.optim
             ),
-            "a _get_train_sampler of its own, since the group deals out the samples": (
-                type(self)._get_train_sampler is not transformers.Trainer._get_train_sampler
-            ),
             f"train_sampling_strategy={args.train_sampling_strategy!r}": (
                 args.train_sampling_strategy not in ("random", "sequential")
             ),
         }
+        for name, reason in REPLACED.items():
+            refusals[f"a {name} of the program's own, since {reason}"] = self._replaces(name)
         for refusal in filter(refusals.__getitem__, refusals):
             raise ConfigError(f"A Swarm cannot train with {refusal}. Nothing was started.")
         if self.train_dataset is not None:
             self.swarm.length_of(self.train_dataset)
 
+    def _replaces(self, name: str) -> bool:
+        return replaced(self, name, transformers.Trainer, Trainer)
 
-def _collated(collate: Callable[[Any], Any], size: int, samples: Sequence[Any]) -> list[Any]:
-    return [collate(samples[at : at + size]) for at in range(0, len(samples), size)]
+
+def _labels_in(microbatches: Sequence[Any]) -> int | None:
+    """None if some have no tensor of them."""
+    labels: list[Any] = [x.get("labels") if isinstance(x, Mapping) else None for x in microbatches]
+    if not all(map(torch.is_tensor, labels)):
+        return None
+    return int(sum(each.ne(_IGNORED_LABEL).sum() for each in labels))
+
+
+@contextlib.contextmanager
+def _without_gradient(accelerator: Any) -> Iterator[None]:
+    backward = accelerator.backward
+    accelerator.backward = lambda loss, **options: backward(loss * 0, **options)
+    try:
+        yield
+    finally:
+        accelerator.backward = backward

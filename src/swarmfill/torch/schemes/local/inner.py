@@ -24,8 +24,8 @@ from swarmfill.torch.member import named, require_clip_norm
 from swarmfill.torch.schemes.gradients import GradientWatch
 from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.local.copies import reference_digests, require_meanings
-from swarmfill.torch.schemes.local.known_optimizers import Meaning
-from swarmfill.torch.schemes.local.live import mute_gradients
+from swarmfill.torch.schemes.local.known_optimizers import Meaning, needs_every_gradient
+from swarmfill.torch.schemes.local.live import kept_still, mute_gradients
 from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
 from swarmfill.torch.schemes.local.recipes import RecipeReader
 from swarmfill.torch.schemes.local.schedules import Schedules
@@ -99,6 +99,7 @@ class Inner:
         self._schedules = Schedules(schedulers, inner_steps)
         self.require_unstepped = self._schedules.require_unstepped
         self._stepping = self._stepped = False
+        self._step_all: Callable[[], object] | None = None
         self._norm, self._had_gradient = 0.0, False
         self._rates: set[float] = set()
         self._is_by_recipe = False
@@ -138,11 +139,8 @@ class Inner:
         if finite := math.isfinite(self._norm) or self.agree(all_finite(gradients)):
             if self._clip_norm:
                 _clip(gradients, self._norm, self._clip_norm)
-            if muted:
-                mute_gradients(params := self.params.values(), muted)
-                for first, twin in self._twins:
-                    mute_gradients((twin if each is first else each for each in params), muted)
-            self._step_optimizers()
+            with self._muting(muted) if muted else contextlib.nullcontext():
+                self._step_optimizers()
         else:
             log.log(
                 logging.DEBUG if backs_off and expects_overflow(scaler) else logging.WARNING,
@@ -151,6 +149,10 @@ class Inner:
             )
         update_scale(scaler, finite or not backs_off, gradients[0].device)
         return finite
+
+    def step_by(self, step: Callable[[], object] | None) -> None:
+        """From now on, that function steps all the optimizers."""
+        self._step_all = step
 
     def agree(self, holds: bool) -> bool:
         """Whether a condition holds on all of the worker's ranks."""
@@ -331,10 +333,24 @@ class Inner:
         self._rates, self._is_by_recipe = set(rates), self.recipes.covers(rates)
         self._stepping = self._stepped = True
         try:
-            for each in self._own:
-                each.step()
+            if self._step_all:
+                with contextlib.ExitStack() as steps:
+                    for each in self._own:
+                        steps.enter_context(each.stepping())
+                    self._step_all()
+            else:
+                for each in self._own:
+                    each.step()
         finally:
             self._stepping = False
+
+    def _muting(self, muted: Sequence[Sequence[int]]) -> contextlib.AbstractContextManager[None]:
+        mute_gradients(params := self.params.values(), muted)
+        for first, twin in self._twins:
+            mute_gradients((twin if each is first else each for each in params), muted)
+        insisting = filter(needs_every_gradient, self._optimizers)
+        states = {id(p): each.state[p] for each in insisting for p in stepping.params_of(each)}
+        return kept_still(params, muted, states)
 
     def _params_held(self) -> list[torch.Tensor]:
         return [param for each in self._optimizers for param in stepping.params_of(each)]

@@ -41,6 +41,7 @@ _KNOWN: Mapping[str, Mapping[str, Meaning]] = {
     "transformer_engine": _following("master_param"),
 }
 _UNDO_SYNCS = frozenset({"pytorch_optimizer.FTRL"})
+_NEED_EVERY_GRADIENT = frozenset({"torchtitan.DistMuon"})
 
 
 def known_meanings(optimizer: object) -> dict[str, Meaning]:
@@ -52,6 +53,12 @@ def known_meanings(optimizer: object) -> dict[str, Meaning]:
             raise undoes_syncs(optimizer)
         meanings |= {**_KNOWN.get(package, {}), **_KNOWN.get(name, {})}
     return meanings
+
+
+def needs_every_gradient(optimizer: object) -> bool:
+    """PyTorch's own pass over a parameter that has none."""
+    names = (f"{k.__module__.partition('.')[0]}.{k.__name__}" for k in type(optimizer).__mro__)
+    return not _NEED_EVERY_GRADIENT.isdisjoint(names)
 
 
 def undoes_syncs(optimizer: object) -> UnsupportedValue:

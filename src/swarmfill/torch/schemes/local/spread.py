@@ -36,7 +36,7 @@ class _SpreadInner:
         self.checksums, self.adaptive_rate = inner.checksums, inner.adaptive_rate
         self.recipes, self.highest_rate = inner.recipes, inner.highest_rate
         self.require_unstepped, self.scheduled_step = inner.require_unstepped, inner.scheduled_step
-        self.measuring = inner.measuring
+        self.measuring, self.step_by = inner.measuring, inner.step_by
         team.guard, inner.total, inner.speaker = inner.guarded, team.node.total, team.node.speaker
         for name in _ORDERS:
             setattr(self, name, team.node.order(getattr(inner, name)))

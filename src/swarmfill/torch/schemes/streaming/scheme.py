@@ -23,7 +23,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmfill import shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config, require_whole
-from swarmfill.data import resuming
+from swarmfill.data import length, resuming
 from swarmfill.data.leases import Lease
 from swarmfill.data.parts import Cut
 from swarmfill.data.sampler import Sampler
@@ -157,6 +157,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._course = Course(self._samples_per_step, self._inner.recipes.end, inner_steps)
+        self._length: int | None = None
+        """The run's samples, if the schedule is stretched to them."""
         self._reported = 0, 0
         """The samples that the group has reported, and this trainer's batches among them."""
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
@@ -208,6 +210,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.adopt = self._adopt
         self.seeded = SeededGuard(weights)
         self._fell_short = self._was_spoiled = False
+        self.closer = ""
+        """The trainer with the lowest rank in the step that ended the data, once that has come."""
         self._life: forks.Owner | None = None
         self._books: Books[torch.Tensor]
         """Of the latest worker."""
@@ -220,6 +224,15 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         accept_plain_names(model)
         if team:
             team.attach(self, frozen.replicated.values())
+
+    def serve_tool(self, samples: int, step: Callable[[], object] | None) -> None:
+        """For connectors, on every rank, before they enter the run.
+
+        The schedule was made for so many `samples`, and is stretched to end with the run's. `step`
+        steps all the optimizers, in the place of their own.
+        """
+        self._course.made_for = samples
+        self._inner.step_by(step)
 
     def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
         return left.step if step in (0, self._step) else step
@@ -446,6 +459,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._sync_thread.applying()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
         self._landing.stepped(self._schedule.part(sync.number) for sync in outcome.syncs)
+        if outcome.finished and not self.closer:
+            self.closer = next(name for name, each in outcome.headers.items() if not each.hung)
+        elif self.closer and self._dealer and not self._dealer.is_done:  # The run has gone back.
+            self.closer = ""
         trained = bool(outcome.contributors)
         self.skipped = not trained
         self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
@@ -490,6 +507,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._inner.zero_grad()
         if self._books.count(header, resting):
             self._report_waits()
+            self._read_length()
         self.state.keep_seeded()
         before = self._noted(self._books.send(header, resting))
         waited_s = thread.reach(self._books.position)
@@ -520,6 +538,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._reported = self._lender.used() if self._lender else 0, sys.maxsize
         self.used = Used(self._reported[0], round(self._synced.tokens))
         self._course.restart()
+        self._read_length()
+
+    def _read_length(self) -> None:
+        if self.sampler and self._course.made_for:
+            self._length = length.expected(self.sampler.state)
 
     def _take_load(self) -> None:
         self._recount()
@@ -529,7 +552,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         samples, first = self._reported
         batch_size, total = self.sampler.extent if self.sampler else (0, None)
         unreported = max(self._borrower.reached - first, 0)
-        return Place(step, samples, unreported, batch_size * self._share[1], total)
+        return Place(step, samples, unreported, batch_size * self._share[1], self._length or total)
 
     def _scheduled(self, step: int) -> int:
         return self._course.scheduled(self._place(step))
