@@ -2,10 +2,10 @@
 
 import pytest
 
-from swarmfill import Sampler, Source
+from swarmfill import Sampler, Source, Update
 from swarmfill.data import revising
 from tests.data.labs import RecordingLabs
-from tests.data.updates import restored
+from tests.data.updates import restored, update
 
 
 def clinic(labs):
@@ -37,3 +37,19 @@ def test_a_restore_frees_the_batches_that_an_earlier_release_left_with_the_old_l
     revising.take_sources(stuck, settings)
     stuck |= {"made_with": settings, "sources": settings["sources"]}
     finish_in_lima(group, restored(stuck, sampler))
+
+
+@pytest.mark.parametrize("other", ["code", "web"])
+def test_a_plain_sampler_goes_on_from_a_mixture_with_plain_indices(other, caplog):
+    mixture, seen = Sampler({"data": Source(60), other: Source(60)}, 4, shuffle=False), []
+    for _ in range(5):
+        seen += [index for name, index in mixture.batch(0, 1).located if name == "data"]
+        mixture.advance(update(1, [0]))
+    sampler = restored(mixture.state_dict(), Sampler(60, 4, shuffle=False))
+    while not sampler.done:
+        batch = sampler.batch(0, 1)
+        assert batch.located == [("data", index) for index in batch]
+        seen += [] if 40 in batch else batch
+        notes = {0: sampler.put_back(samples=[40])} if 40 in batch else {}
+        sampler.advance(Update(0, ("a",), 1, b"", (), (0,), 1, notes=notes))
+    assert sorted(seen) == [*range(40), *range(41, 60)] and "on a: [40]" in caplog.text

@@ -417,8 +417,8 @@ def _identities(settings: Mapping[str, Any]) -> dict[str, str]:
 def _indices(batch: Span | None, order: SampleOrder) -> Batch:
     if not batch:
         return Batch()
-    indices = Batch(order.samples(batch))
-    indices._names = order.catalog.names
+    indices = Batch(order.shown(order.samples(batch)))
+    indices._names = order.names
     indices.epochs, indices.seed = order.epochs(batch), order.seed(batch)
     indices.epoch, indices.faults = (
         min(indices.epochs.values(), default=0),
