@@ -320,7 +320,7 @@ def test_a_name_that_a_save_has_returned_outlasts_another_save_of_that_step(tmp_
     save_seeded(file := tmp_path / "file", 1, 7)
     returned = save_seeded(file, 1, 3, "holder", second_hand=True)
     assert returned != file == save_seeded(file, 1, 8, "b") and returned.exists()
-    assert save_seeded(file, 2, 9) == file and not returned.exists()
+    assert save_seeded(file, 2, 9, "holder") == file and not returned.exists()
     (kept,) = tmp_path.glob("*-earlier")
     swarmfill.restore({"w": np.zeros(1 << 20, np.uint8)}, kept, seeded=(seeded := {"mean": 0}))
     assert seeded == {"mean": 8}

@@ -8,7 +8,7 @@ import threading
 import pytest
 
 import swarmfill
-from swarmfill.checkpoint import history
+from swarmfill.checkpoint import history, ranking
 from swarmfill.checkpoint.bucket import catalog, draft, origin, pruning
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.draft import BucketDraft
@@ -149,11 +149,12 @@ def test_a_checkpoint_that_has_been_moved_keeps_its_age(bucket, monkeypatch):
 
 
 @pytest.mark.parametrize("keep", [0, 6])
-def test_the_url_of_a_late_save_holds_until_a_later_step_is_saved(bucket, keep):
+def test_the_url_of_a_late_save_holds_for_a_time(bucket, keep, monkeypatch):
     bucket.save("x", 11)
     named = [bucket.save("x", 10, witnesses=(name,), keep=keep).path for name in "ab"]
     assert [*map(bucket.restored, named)] == [10, 10]
     assert bucket.steps() == [10, 11] and len(bucket.data()) == 2
+    monkeypatch.setattr(ranking, "NAMED_S", -60.0)
     bucket.save("x", 12, keep=0)
     assert bucket.steps() == [12]
 

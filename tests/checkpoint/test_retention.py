@@ -51,7 +51,9 @@ def test_a_stale_survivor_does_not_turn_the_file_back(shelf):
     shelf.save("x", 570)
     assert "later step, 570, of this run" in shelf.save("x", 20, witnesses=ALONE).reason
     shelf.save("x", 571)
-    assert shelf.holds == [("x", 571)]
+    assert shelf.holds == [("x", 571), ("x", 20)]
+    shelf.save("x", 572, witnesses=ALONE), shelf.save("x", 573)
+    assert shelf.holds[0] == ("x", 573) and ("x", 20) not in shelf.holds
 
 
 @pytest.mark.parametrize("bad", [math.nan, math.inf, -math.inf])

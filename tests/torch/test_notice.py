@@ -1,6 +1,7 @@
 """A notice of preemption ends in a checkpoint, under every scheme and on several ranks."""
 
 import functools
+import multiprocessing
 import os
 import signal
 import threading
@@ -432,3 +433,38 @@ def test_a_notice_in_a_repair_that_has_no_donors_ends_in_a_checkpoint(lab, schem
     configs = lab.config("a"), lab.config("b", "a")
     started = [lab.start(1, in_a_failed_repair, c, scheme, lab.folder, early) for c in configs]
     assert lab.results(started[-1]) == [lab.folder / "own"]
+
+
+def without_a_batch(config, scheme, layout, path):
+    """Its group goes on, and never deals it a batch."""
+    job, _, notice.WAIT_S = Job(scheme, layout, length=10**6), listen(), 0.1
+    with job.replica.found(config) as worker:
+        job.sampler.batch = lambda *_: None
+        signal.raise_signal(signal.SIGTERM)
+        assert not list(worker.batches(torch.arange(10**6)))
+        return worker.save(path)
+
+
+@pytest.mark.parametrize(("scheme", "ranks"), [("streaming", 1), ("streaming", 2), ("replica", 1)])
+def test_a_worker_that_has_no_batch_saves_on_its_notice(lab, scheme, ranks):
+    layout, path = "ddp" if ranks > 1 else "plain", lab.folder / "saved"
+    assert lab.run(ranks, without_a_batch, lab.config("a"), scheme, layout, path) == [path] * ranks
+
+
+def ends_its_children(config):
+    job, noticed = Job("replica", "plain"), listen()
+    with job.replica.found(config):
+        multiprocessing.current_process().daemon = False
+        fork = multiprocessing.get_context("fork")
+        statuses = []
+        for _ in range(5):
+            (child := fork.Process(target=time.sleep, args=[20])).start()
+            child.terminate()
+            child.join()
+            statuses.append(child.exitcode)
+        signal.raise_signal(signal.SIGTERM)
+    return {*statuses}, noticed.is_set()
+
+
+def test_a_child_does_not_inherit_the_handler_that_is_to_save_the_worker(lab):
+    assert lab.run(1, ends_its_children, lab.config("a")) == [({-signal.SIGTERM}, True)]

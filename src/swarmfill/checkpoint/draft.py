@@ -203,7 +203,10 @@ class Draft:
         keep = retention.told_to_keep(self._target) if keep is None else keep
         linked_as = self._target.name if self._through_link else ""
         written_ms = int(os.fstat(self._file.fileno()).st_mtime * 1000)
-        return dataclasses.replace(contents, keep=keep, linked_as=linked_as, written_ms=written_ms)
+        limit = retention.least_to_keep(self._target) if keep is None else keep
+        return dataclasses.replace(
+            contents, keep=keep, limit=limit, linked_as=linked_as, written_ms=written_ms
+        )
 
     def _claim(self) -> None:
         try:

@@ -12,7 +12,7 @@ import mmap
 import os
 import struct
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import IO
@@ -88,6 +88,8 @@ class Contents:
     """Its writer knew a reason why it must not become the current checkpoint."""
     second_hand: bool = False
     """Its seeded state is not a member's own of this step, and may be older."""
+    limit: int | None = None
+    """How many earlier files its writer kept, told or not. None up to release 0.6.0."""
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -114,6 +116,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     written_ms: str | msgspec.UnsetType = msgspec.UNSET
     doubted: str | msgspec.UnsetType = msgspec.UNSET
     second_hand: str | msgspec.UnsetType = msgspec.UNSET
+    limit: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -191,6 +194,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         str(contents.written_ms) if contents.written_ms else msgspec.UNSET,
         "1" if contents.doubted else msgspec.UNSET,
         "1" if contents.second_hand else msgspec.UNSET,
+        msgspec.UNSET if contents.limit is None else str(contents.limit),
     )
 
 
@@ -247,8 +251,8 @@ def check(file: File, allow_damaged: bool = False) -> Contents:
     return contents
 
 
-def intact(file: File) -> bool:
-    return file[CHECKSUM] == checksum(file)
+def intact(file: File, on_piece: Callable[[], object] = bool) -> bool:
+    return file[CHECKSUM] == checksum(file, on_piece)
 
 
 def read(file: File, allow_damaged: bool = False) -> Contents:
@@ -303,6 +307,7 @@ def contents_of(metadata: Metadata) -> Contents:
         max(int(metadata.written_ms or 0), 0),
         bool(metadata.doubted),
         bool(metadata.second_hand),
+        int(metadata.limit) if metadata.limit else None,
     )
 
 
@@ -310,10 +315,11 @@ def _data_start(file: File) -> int:
     return int(LENGTH.size + LENGTH.unpack(file[: LENGTH.size])[0])
 
 
-def checksum(file: File) -> bytes:
+def checksum(file: File, on_piece: Callable[[], object] = bool) -> bytes:
     digest = xxhash.xxh3_128(file[: CHECKSUM.start])
     for where in chunks(CHECKSUM.stop, len(file)):
         digest.update(file[where])
+        on_piece()
     return digest.hexdigest().encode()
 
 

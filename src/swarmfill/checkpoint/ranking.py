@@ -18,9 +18,11 @@ from swarmfill.descent import are_related, is_later, succeeds
 
 CONFIRMED = 2
 """This many witnesses rule out a fault in one of them."""
+NAMED_S = 3600.0
+"""For so long, other writers spare a name that a save has returned."""
 EARLIER = "-earlier"
 SUSPECT = "-suspect"
-"""History that holds an infinity which the current checkpoint lacks, perhaps on purpose."""
+"""History that was doubted, or that holds an infinity which the current checkpoint lacks."""
 ASIDE = "-aside"
 """History of a run that was not free to become the current one. Each such run has its own."""
 
@@ -43,6 +45,10 @@ class Checkpoint(ABC):
     def confirmed(self) -> bool:
         """Version 1 does not say, and gets the benefit of the doubt."""
         return not 0 < len(set(self.contents.witnesses)) < CONFIRMED
+
+    @property
+    def doubted(self) -> bool:
+        return self.contents.doubted
 
     @property
     def label(self) -> str:
@@ -130,7 +136,23 @@ def history_mark(
     """
     if is_same(new, old) or (current and old.ruined(current)):
         return None
-    return ASIDE if disputed else SUSPECT if current and old.spoiled(current) else EARLIER
+    is_suspect = old.doubted or (current and old.spoiled(current))
+    return ASIDE if disputed else SUSPECT if is_suspect else EARLIER
+
+
+def spares(new: Checkpoint, old: Checkpoint, age_s: float) -> bool:
+    """Whether `old` keeps the name that its save returned, although `new` is a later step.
+
+    A writer's own next save ends that, so each has one such name at most. All pulls are one writer.
+    """
+    is_own = new.contents.witnesses == old.contents.witnesses or (new.confirmed and old.confirmed)
+    return not is_own and age_s < NAMED_S
+
+
+def takes_over(new: Checkpoint, old: Checkpoint) -> bool:
+    """Whether `new`, as the current checkpoint, shows that the run of `old` is a former one."""
+    ours, theirs = new.contents, old.contents
+    return ours.run != theirs.run and are_related(ours.run, theirs.run)
 
 
 def last_keep(checkpoints: Iterable[Checkpoint]) -> int:

@@ -6,8 +6,9 @@ import dataclasses
 
 import msgspec
 
-from swarmfill.checkpoint import finite
+from swarmfill.checkpoint import current, finite
 from swarmfill.checkpoint.file_format import Contents
+from swarmfill.checkpoint.locations import Location
 
 
 def preferring(contents: Contents, seeded: bytes) -> Contents:
@@ -18,15 +19,17 @@ def preferring(contents: Contents, seeded: bytes) -> Contents:
     return dataclasses.replace(contents, description=msgspec.structs.replace(own, seeded=seeded))
 
 
-def second_hand(contents: Contents, last: Contents | None) -> Contents:
+def second_hand(contents: Contents, last: Contents | None, place: Location) -> Contents:
     """For a pull or a standby's save, whose seeded state may be older than its step.
 
-    A member may have saved that very state with its own. If one does so later, the ranking sees the
-    mark that this leaves.
+    A member may have saved that very state with its own, as the `last` checkpoint at `place`. If
+    one does so later, the ranking sees the mark that this leaves.
     """
     if last and (last.step, last.root) == (contents.step, contents.root):
-        taken = preferring(contents, last.description.seeded)
-        return dataclasses.replace(taken, second_hand=last.second_hand)
+        is_equal = last.description.seeded == contents.description.seeded
+        if is_equal or current.whole_if(place, last.__eq__):
+            taken = preferring(contents, last.description.seeded)
+            return dataclasses.replace(taken, second_hand=last.second_hand)
     return dataclasses.replace(contents, second_hand=True)
 
 

@@ -99,6 +99,9 @@ class HeldState:
             if name in arrays or spec.nbytes >= _LEAST_MAPPED_BYTES
         }
         """The tensors that have pages of their own."""
+        self._changes = 0
+        self.is_pending = False
+        """Whether a trainer at work had steps left to send, at the last update."""
         self._views = [
             self.mapped[name] if name in self.mapped else memoryview(bytearray(spec.nbytes))
             for name, spec in specs.items()
@@ -114,11 +117,19 @@ class HeldState:
     def trainer_step(self) -> int:
         return books.inner_step(self.outer, self._schedule)
 
+    @property
+    def version(self) -> tuple[int, int]:
+        """The weights go on changing at one `trainer_step`, while the last work is sent."""
+        return self.trainer_step, self._changes
+
     def touches(self, update: Update) -> list[str | None]:
         return [self._part_of(name) for name in self.outer.touches(update)]
 
     def apply(self, update: Update) -> Outcome:
-        return self.outer.apply(update, lambda name: self._part_of(name) in update.scope)
+        outcome = self.outer.apply(update, lambda name: self._part_of(name) in update.scope)
+        self._changes += any(each.counted for each in outcome.syncs)
+        self.is_pending = any(x.pending and not x.hung for x in outcome.headers.values())
+        return outcome
 
     def capture(self) -> _Step:
         values, seeded = self._values | {"outer": self.outer.state_dict()}, self._seeded
@@ -153,6 +164,7 @@ class HeldState:
 
     def _take(self, description: Description) -> None:
         self._values, self._seeded = _streaming_values(description), description.seeded
+        self._changes, self.is_pending = self._changes + 1, False
         self.outer.load_state_dict(self._values["outer"])
         if self._sampler:
             self._sampler.load_state_dict(self._values["sampler"])

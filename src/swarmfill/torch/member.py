@@ -209,6 +209,8 @@ class Worker:
         self._seen, self._watch = Seen(), SourceWatch()
         self._dealt_for: object = None
         self._in_hand: Batch | None = None
+        self._idle_since: float | None = None
+        """Since when `batches` has given the program nothing."""
         self._deals = self._between_batches = False
         """Whether `batches` is in use, and whether its latest batch has been committed."""
         self._exit = _entered(training, core)
@@ -247,6 +249,7 @@ class Worker:
         self.core.controls.meter.leave(time.monotonic(), self.step, tokens, self.loss)
 
     def _commit(self, loss: float | None, weight: float) -> Commit:
+        self._idle_since = None
         with self._committing():
             self._training.state.require_unreplaced()
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
@@ -317,7 +320,10 @@ class Worker:
             with self.core.controls.waiting_for_data():
                 return read(*place)
 
+        self._idle_since = None
         while not (self._training.finished() or self._gave_up):
+            if self._idle_since and self.core.controls.ends_idling(self._idle_since):
+                return
             place, commits = self._training.place(self.core), self._commits
             self._deals, self._between_batches = True, False
             if self.core.controls.must_drain or not (batch := sampler.batch(*place)):
@@ -342,9 +348,10 @@ class Worker:
     def _sit_out(self) -> None:
         """Commits without a batch.
 
-        If the wait is given up after a SIGTERM, `batches` ends, so that the program can save.
+        After a SIGTERM, `batches` ends if no batch comes soon, so that the program can save.
         """
         self.core.controls.meter.enter(began := time.monotonic())
+        self._idle_since = self._idle_since or began
         with self._committing():
             try:
                 if not self._training.drain(self.core):
@@ -443,7 +450,7 @@ class Worker:
 
     def close(self) -> None:
         error, batch, self._in_hand = handled.own(sys.exception()), self._in_hand, None
-        if not isinstance(error, Exception) or isinstance(error, SwarmfillError):
+        if not isinstance(error, Exception) or isinstance(error, SwarmfillError) or self.core.controls.is_noticed:
             batch = None
         self.core.controls.note_ending()
         if batch:

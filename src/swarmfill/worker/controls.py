@@ -28,6 +28,7 @@ _NOTICED = "A notice of preemption has come while this worker waits for its data
 class Controls:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
+        self._idled_through = 0
         self.is_adapted = False
         """An adapter times the commits and reviews the rescue file, on its trainer's thread."""
         self._is_editing = False
@@ -129,6 +130,18 @@ class Controls:
         It should once a notice of preemption is overdue and the group has stalled.
         """
         return self.is_overdue(waiting_since) and bool(self._engine.life.stalled)
+
+    @property
+    def is_noticed(self) -> bool:
+        """Whether a notice has come, and no save has followed."""
+        return self._engine.notice.is_unanswered
+
+    def ends_idling(self, idle_since: float) -> bool:
+        """Whether a trainer that has no batch must give its program the turn, once for a notice."""
+        count = self._engine.notice.count
+        if is_due := count > self._idled_through and self.is_overdue(idle_since):
+            self._idled_through = count
+        return is_due
 
     def waiting_for_data(self) -> AbstractContextManager[object]:
         """Spans a read that no notice can end, in which the program therefore cannot save."""

@@ -25,6 +25,7 @@ HOLD_S = 10.0
 """How long a notice is held back at most, for ranks that do not come back to the worker."""
 
 _open: list[Notice] = []
+_forking = threading.local()
 
 
 class Notice:
@@ -46,6 +47,8 @@ class Notice:
         self.survived = 0
         """How many of those the program has outlived by training on. They no longer count."""
         self.holds = self.held = self._knows = False
+        self._is_reported = False
+        """Another rank has had one. This one's main thread may be stuck, and never count it."""
         self.tell_others: Callable[[], object] = bool
         """Runs when a notice can be deferred no longer, so that every other rank `hears` of it."""
         self.on_signal: Callable[[], object] = bool
@@ -85,6 +88,15 @@ class Notice:
         with self._telling, contextlib.suppress(OSError, SwarmfillError):  # It may have left.
             self._tell(self._is_final or self.count > self._outstayed)
 
+    @property
+    def is_unanswered(self) -> bool:
+        """Whether a notice has come to any rank, and no save has followed."""
+        return self.count > self.answered or self._is_reported
+
+    def answer(self, count: int) -> None:
+        """A save has ended, which began after so many notices."""
+        self.answered, self._is_reported = count, False
+
     def is_overdue(self, waiting_since: float) -> bool:
         due_at = max(self.came_at, waiting_since) + WAIT_S
         return self.count > self.survived and time.monotonic() > due_at
@@ -105,6 +117,8 @@ class Notice:
 
     def hears(self) -> None:
         """From any thread. Another rank's handler is about to run, and so must this one's."""
+        for each in list(_open):
+            each._is_reported = True
         if not self._knows and isinstance(signal.getsignal(signal.SIGTERM), _Handler):
             self._knows, self._held_at, self.held = True, -math.inf, True
             _signal_main_thread()
@@ -142,6 +156,32 @@ class Notice:
         _signal_main_thread()
 
 
+def has_come() -> bool:
+    """Whether an open worker has had a notice, which its ranks may still be holding back."""
+    return any(each.count or each.held for each in _open)
+
+
+def _before_fork() -> None:
+    """Python drops a signal that reaches a child before its first line, unless it is blocked."""
+    _forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]) if _open else None
+
+
+def _after_fork() -> None:
+    if (mask := getattr(_forking, "mask", None)) is not None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def _in_child() -> None:
+    """The handler is there to save the worker. A pool ends its processes with this signal."""
+    if _open and callable(signal.getsignal(signal.SIGTERM)):
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _open.clear()
+    _after_fork()
+
+
+os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_in_child)
+
+
 def _signal_main_thread() -> None:
     """A signal to the process may go to any thread, and would then not end the main one's wait."""
     main = threading.main_thread().ident
@@ -151,11 +191,11 @@ def _signal_main_thread() -> None:
 
 class _Handler:
     def __init__(self, own: Callable[[int, FrameType | None], object]) -> None:
-        self.own, self._pid = own, os.getpid()
+        self.own = own
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
-        """A fork inherits it, and a later handler of the program's may call it."""
-        notices = list(_open) if os.getpid() == self._pid else []
+        """A later handler of the program's may call it."""
+        notices = list(_open)
         for each in notices:
             if each.count == each.survived:
                 each.came_at = time.monotonic()

@@ -1,8 +1,8 @@
 """Whether a program joins, restores or begins anew, when every machine runs the same command.
 
 A worker joins, unless the file `found` is in its working directory. It then deletes that file and
-founds, so whatever restarts it never starts a second history. It restores the checkpoint, unless
-that file says `new`. Beside a live run, it deletes the file and joins.
+founds, so whatever restarts it never starts a second history. It restores the checkpoint if that
+file is empty, and begins anew if it says `new`. Beside a live run, it deletes the file and joins.
 """
 
 from __future__ import annotations
@@ -20,6 +20,8 @@ from swarmfill.worker.restarting import should_found, should_restore
 Order = Literal["join", "restore", "new"]
 
 FOUND = Path("found")
+_WORDS: dict[str, Order] = {"": "restore", "restore": "restore", "new": "new"}
+_USAGE = "Empty it to restore the checkpoint, or write `new` into it to begin at step 0."
 
 
 def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -> Order:
@@ -28,10 +30,12 @@ def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -
     With `closed`, the neighbors are every worker and holder, so a run that all lost is restored.
     """
     destinations.check(place := locate(checkpoint))
-    if not (FOUND.exists() and should_found(config, closed, FOUND)):
+    if not (_asked() and should_found(config, closed, FOUND)):
         return "restore" if closed and should_restore(config, checkpoint) else "join"
     saved = _checkpoints(place)
-    if FOUND.read_bytes().strip() == b"new":
+    if not (order := _asked()):  # Somebody has changed their mind during the wait.
+        raise ConfigError("The file `found` was deleted while this worker waited. Start it again.")
+    if order == "new":
         if not saved:
             return "new"
         raise ConfigError(
@@ -46,6 +50,23 @@ def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -
         f"{place} is missing. Mount its volume, or write `new` into the file `found` to "
         "begin at step 0."
     )
+
+
+def _asked() -> Order | None:
+    """What the file `found` says, if there is one."""
+    try:
+        word = FOUND.read_text("utf-8-sig").strip()
+    except FileNotFoundError:
+        return None
+    except UnicodeDecodeError:
+        raise ConfigError(
+            f"The file `found` is not UTF-8, as if saved as UTF-16. {_USAGE}"
+        ) from None
+    except OSError as error:
+        raise ConfigError(f"Cannot read the file `found`: {error.strerror}.") from None
+    if word.lower() not in _WORDS:
+        raise ConfigError(f"The file `found` says {word[:40]!r}. {_USAGE}")
+    return _WORDS[word.lower()]
 
 
 def _checkpoints(place: Path | Url) -> list[str]:

@@ -20,9 +20,9 @@ class File(NamedTuple):
 
 
 class Bench:
-    def __init__(self, is_guarded=False):
-        self.life = Life(name="a")
-        self.keeper = Keeper(self.life, is_guarded, b"series")
+    def __init__(self, is_guarded=False, name="a"):
+        self.life, self.now = Life(name=name), 0.0
+        self.keeper = Keeper(self.life, is_guarded, b"series", lambda: self.now)
         self.holds, self.backup, self.published = "the program's", None, None
         self.files, self.done, self.checkpoint = [], [], None
         self.others, self.damaged_step = actions.Others(), None
@@ -85,9 +85,10 @@ class Bench:
         self.publish()
         return self
 
-    def stand(self, members, run=RUN):
+    def stand(self, members, run=RUN, holders=0):
+        sole = {1: self.life.name, 2: "b"}.get(members + holders, "")
         self.life.standing = events.Standing(
-            run, self.life.step, "mean", True, True, 0, members, members
+            run, self.life.step, "mean", True, True, 0, members, members, sole_proven_member=sole
         )
 
     def save(self):

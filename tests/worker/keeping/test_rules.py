@@ -5,6 +5,7 @@ import pytest
 from swarmfill.group import events
 from swarmfill.worker.keeping import actions, rules
 from swarmfill.worker.keeping.rules import Ending
+from swarmfill.worker.saving import rescue
 from tests.worker.keeping.bench import RUN, Bench
 
 
@@ -219,3 +220,40 @@ def test_a_dispute_writes_the_old_state_unmarked_although_the_repair_has_changed
     bench.play("dial load publish change")
     bench.run(bench.keeper.stops(rules.Cause.DISPUTE))
     assert [each[:3] for each in bench.files] == [("step 2", 2, False)]
+
+
+@pytest.mark.parametrize("holders", [1, 3])
+def test_the_last_trainer_needs_no_file_while_a_holder_stays(bench, holders):
+    bench.step(b=None).stand(members=1, holders=holders)
+    assert review(bench) == []
+    bench.stand(members=1)
+    assert review(bench) == [3]
+    bench.stand(members=1, holders=holders)
+    assert review(bench) == []
+
+
+@pytest.mark.parametrize("then", ["waits", "ends"])
+def test_a_damaged_copy_that_found_no_room_is_written_later(then):
+    bench = Bench(is_guarded=True).play("found step step damage")
+    bench.refuses = (actions.Write,)
+    for _ in range(3):
+        bench.run(bench.keeper.is_stranded())
+    assert bench.count(actions.Write) == 1
+    bench.refuses = ()
+    if then == "waits":
+        bench.now += rules.RETRY_S
+        bench.run(bench.keeper.is_stranded())
+    else:
+        bench.run(bench.keeper.closes(False, False))
+        bench.run(bench.keeper.has_closed(False))
+    assert [(each.step, each.is_marked) for each in bench.files] == [(2, True)]
+
+
+def test_the_starts_of_a_pools_worker_write_one_series():
+    series = set()
+    for name in f"oslo/spot+{1:016}", f"oslo/spot+{2:016}":
+        bench = Bench(is_guarded=True, name=name).play("found step damage")
+        bench.run(bench.keeper.is_stranded())
+        (write,) = (each for each in bench.done if isinstance(each, actions.Write))
+        series.add((write.series, rescue.series_of(name)))
+    assert len(series) == 1 and rescue.series_of("oslo/spot") != rescue.series_of("lima/spot")

@@ -33,6 +33,10 @@ class Remote(ranking.Checkpoint):
         return f"{self.label}-{self.manifest.id}{SUFFIX}"
 
     @property
+    def doubted(self) -> bool:
+        return self.contents.doubted or bool(self.manifest.doubted)
+
+    @property
     def sequence(self) -> tuple[float, str]:
         """An order that everybody agrees on."""
         return self.saved_at_s, self.manifest.id

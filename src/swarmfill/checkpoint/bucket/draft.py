@@ -189,6 +189,7 @@ class BucketDraft:
             replaces=[] if reason else seen,
             follows=seen if reason else [],
             doubted=bool(doubt),
+            spares=pruning.spared_by(new, self._catalog, self._begun_at_s),
         )
         return new
 

@@ -59,6 +59,8 @@ class BucketManifest(msgspec.Struct, frozen=True, kw_only=True):
     """Its writer doubted its bytes, whatever else it objected."""
     follows: list[str] = []
     """If there was an objection, the ids of the checkpoints that its writer saw."""
+    spares: list[str] = []
+    """Those that it saw, and whose own URLs are to go on working."""
 
     @property
     def was_only_outranked(self) -> bool:

@@ -75,7 +75,8 @@ def superseded(
         manifest = old.manifest
         kept = best if manifest.objection else None
         if mark := ranking.history_mark(old, new, kept, manifest.disputed):
-            histories[mark, manifest.disputed and old.contents.run].append(old)
+            # A manifest whose PUT was repeated may have come back without its data.
+            histories[mark, manifest.disputed and old.contents.run, old.whole].append(old)
         else:
             yield old
     for each in histories.values():
@@ -83,14 +84,28 @@ def superseded(
         yield from map(each.__getitem__, order[: -keep or None])
 
 
+def spared_by(new: Remote, catalog: Catalog, now_s: float) -> list[str]:
+    """The ids of those whose URLs outlast this save. `now_s` is by the server's clock."""
+    found = catalog.checkpoints
+    return [
+        old.manifest.id
+        for old in found
+        if _is_named(old, found)
+        and ranking.spares(new, old, now_s - catalog.listed[old.key].written_at_s)
+    ]
+
+
 def _is_named(old: Remote, checkpoints: Sequence[Remote]) -> bool:
-    """Its writer has returned its own URL, which holds until a later step is saved after it.
+    """Its writer has returned its own URL, which holds until a save that has seen it ends that.
 
     The dates cannot tell that, since a manifest has its date before it is in the bucket.
     """
-    return bool(old.manifest.objection) and not any(
-        new.contents.step > old.contents.step
-        and old.manifest.id in (new.manifest.replaces or new.manifest.follows)
-        and new.contents.run == old.contents.run
-        for new in checkpoints
-    )
+
+    def ends(new: Remote) -> bool:
+        ours, theirs, manifest = new.contents, old.contents, new.manifest
+        if ours.run != theirs.run:
+            return old.manifest.id in manifest.replaces and ranking.takes_over(new, old)
+        has_seen = old.manifest.id in (manifest.replaces or manifest.follows)
+        return has_seen and ours.step > theirs.step and old.manifest.id not in manifest.spares
+
+    return bool(old.manifest.objection) and not any(map(ends, checkpoints))

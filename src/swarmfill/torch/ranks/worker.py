@@ -237,6 +237,8 @@ class RankWorker(Worker):
 
     def close(self) -> None:
         error = handled.own(sys.exception())
+        if error and self._notice.count and not self._life.closed:
+            self._team.node.tell_notice()  # Rank 0 may be in a collective, and not have heard.
         self._life.close(orderly=error is None or isinstance(error, GeneratorExit))
 
     def _call(

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Sequence
 from typing import cast
 
@@ -77,7 +78,7 @@ class Arrays:
         self.pulls = Pulls(unparted, account, self._versioning)
         exact = self._versioning.exact
         self.sealing = Sealing(state, self._versioning, self.pulls) if exact else None
-        self.keeper = Keeper(life, exact, rescue.series_of(life.name))
+        self.keeper = Keeper(life, exact, rescue.series_of(life.name), time.monotonic)
         self._backup: tuple[Backup, Versions, Callable[[], None]] | None = None
         with contextlib.ExitStack() as stack:
             stack.callback(saver.withdraw)

@@ -87,6 +87,7 @@ class Driver:
                     placed = self._saver.save_checkpoint(path, stalled, keeps_up, note_piece)
             except Exception as error:
                 self._keeper.save_failed()
+                self._saver.note_deleted(path)  # An earlier save of this step may be gone too.
                 is_last |= heard.count > heard.answered
                 if not (is_last and isinstance(error, StorageFailed | OSError)):
                     raise
@@ -98,10 +99,21 @@ class Driver:
                     raise
                 time.sleep(_SAVE_AGAIN_S)
             else:
-                heard.answered = notices
-                with self._filing:
-                    self.run(self._keeper.saved(answers_notices=notices == heard.count))
+                self._note_saved(notices)
                 return placed
+
+    def is_stored(self, path: Location) -> bool:
+        notices = self._notice.count
+        with self.watch.waiting(_HELD_UP) as note_piece:
+            is_stored = self._saver.is_stored(path, note_piece)
+        if is_stored:
+            self._note_saved(notices)
+        return is_stored
+
+    def _note_saved(self, notices: int) -> None:
+        self._notice.answer(notices)
+        with self._filing:
+            self.run(self._keeper.saved(answers_notices=notices == self._notice.count))
 
     def leave(self) -> None:
         with self._filing:

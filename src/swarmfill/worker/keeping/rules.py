@@ -13,6 +13,7 @@ from enum import Enum, auto
 from typing import Any, TypeVar
 
 from swarmfill.group import events
+from swarmfill.net.signatures import INSTANCE_MARK
 from swarmfill.worker.keeping import actions
 from swarmfill.worker.keeping.actions import Marks, Until, Write
 from swarmfill.worker.life.state import LifeState
@@ -21,7 +22,7 @@ T = TypeVar("T")
 Steps = Generator[actions.Action, Any, T]
 
 RETRY_S = 60.0
-"""How long a last member trains on before it tries again to write a file that found no room."""
+"""How long a worker goes on before it tries again to write a file that found no room."""
 _ALONE = "This worker is the only member left"
 _UNSAVED = "This worker could not save its checkpoint"
 _FAILED = "This worker ends with an error, and knows of no other copy"
@@ -124,7 +125,9 @@ class _Kept:
 class Keeper:
     """Reads the `life` for what the group has said of the copy, and owns all else about it."""
 
-    def __init__(self, life: LifeState, is_guarded: bool, series: bytes) -> None:
+    def __init__(
+        self, life: LifeState, is_guarded: bool, series: bytes, clock: Callable[[], float] = float
+    ) -> None:
         """`series` is the same for each start of this worker."""
         self._life, self._is_guarded, self._series = life, is_guarded, series
         self.condition, self._step = Condition.NONE, 0
@@ -139,7 +142,8 @@ class Keeper:
         self._kept: _Kept | None = None
         self._has_given_up = False
         self._damaged_step: int | None = None
-        """That of the last attempt to write a state that awaits its repair."""
+        """That of the file of a state that awaits its repair."""
+        self._clock, self._rewrite_at = clock, -math.inf
 
         self._needs: set[_Need] = set()
         """The reasons for the file that stays until it is safe. It goes with the last of them."""
@@ -283,22 +287,33 @@ class Keeper:
             yield from self._keep_until_repaired(self._step, Marks.ALL)
 
     def _keep_until_repaired(self, step: int, marks: Marks) -> Steps[None]:
-        if step != self._damaged_step:
+        is_ending = self._cause or self._ending or self.is_closed
+        if step == self._damaged_step or not (is_ending or self._clock() >= self._rewrite_at):
+            return
+        if (yield Write(_DAMAGED, Until.REPAIRED, self._disputes, True, marks, step, _MENDING)):
             self._damaged_step = step
-            yield Write(_DAMAGED, Until.REPAIRED, self._disputes, True, marks, step, _MENDING)
+        else:
+            self._rewrite_at = self._clock() + RETRY_S
 
     @property
     def _disputes(self) -> bytes:
         """The series of its files after a dispute, or b"" to keep them all.
 
         A worker whose `apply` never matched may be misconfigured, and then writes one after every
-        restart.
+        restart. A pool's worker has another name each time.
         """
-        life = self._life
+        life, name = self._life, self._life.name.partition(INSTANCE_MARK)[0]
         is_proven = self._was_proven or life.verification.proven
-        return b"" if is_proven else (life.run or b"") + life.name.encode()
+        return b"" if is_proven else (life.run or b"") + name.encode()
 
     # Training alone.
+
+    @property
+    def _has_company(self) -> bool:
+        """A stable standby, such as a holder, counts once its copy is proven."""
+        if not (standing := self._life.standing):
+            return False
+        return standing.members > 1 or standing.sole_proven_member != self._life.name
 
     def is_due(self, now: float, faces_suspect: Callable[[], bool]) -> bool:
         """Whether `review` has a file to write or to delete."""
@@ -307,9 +322,9 @@ class Keeper:
         # A run is recovered because members were lost, though no step records that.
         self._has_seen_death |= self._reviewed_run not in (None, standing.run)
         self._reviewed_run = standing.run
-        if not (standing.member and standing.members == 1):
+        if not standing.member or self._has_company:
             self._covers_suspects = False
-            return _Need.ALONE in self._needs and standing.members > 1
+            return _Need.ALONE in self._needs and self._has_company
         # A suspect batch is retried at the end of its epoch, when the file may be days old.
         is_suspect = faces_suspect()
         self._covers_suspects &= is_suspect
@@ -321,7 +336,7 @@ class Keeper:
         """The program is about to get its next batch, which may be the one that kills it."""
         if self.is_closed or not self.is_due(clock(), faces_suspect):
             return
-        if (standing := self._life.standing) and standing.members > 1:
+        if self._has_company:
             yield from self._release(_Need.ALONE)
         elif (yield from self._keep_until_safe(_Need.ALONE, _ALONE)):
             self._covers_suspects = faces_suspect()

@@ -1,0 +1,80 @@
+"""A holder saves whatever would be lost, and an evaluator gets a run's last weights."""
+
+import contextlib
+import itertools
+import threading
+
+import pytest
+import torch
+
+import swarmfill
+from swarmfill.outer.save_times import Rest, SaveTimes
+from swarmfill.torch import StreamingDiLoCo
+from tests.outer.holding import Model, Run
+from tests.torch.conftest import one_thread as one_thread
+
+
+@pytest.fixture
+def run(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Run(tmp_path, stack)
+
+
+def test_a_save_is_due_at_the_interval_and_once_for_each_rest():
+    times, saves = SaveTimes(100), []
+    rests = {20: Rest(alone_at=7), 30: Rest(), 40: Rest(True), 50: Rest(True, 9)}
+    rest = Rest()
+    for now in range(160):
+        if times.is_due(now, rest := rests.get(now, rest)):
+            times.saved(now)
+            saves.append(now)
+    assert saves == [0, 20, 40, 50, 150]
+
+
+def test_a_failed_save_is_tried_again_ever_more_slowly():
+    times, tries = SaveTimes(30), []
+    for now in range(100):
+        if times.is_due(now, Rest(True)):
+            times.failed(now)
+            tries.append(now)
+    assert tries == [0, 5, 15, 35, 65, 95]
+
+
+@contextlib.contextmanager
+def short_run(run, begun):
+    """Its trainer stays in the group after the data has ended."""
+    model, sampler = Model(), swarmfill.Sampler(44, 2)
+    optimizer = torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], 0.01)
+    scheme = StreamingDiLoCo(model, optimizer, inner_steps=8, parts=4, sampler=sampler)
+    is_done, may_go = threading.Event(), threading.Event()
+
+    def train():
+        with worker:
+            for rows in worker.batches(range(44)):
+                begun.wait()
+                model(rows).backward()
+                worker.commit()
+            scheme.last = worker.step, scheme.synced()
+            is_done.set()
+            may_go.wait()
+
+    worker = scheme.found(run.config("w0"))
+    (thread := threading.Thread(target=train)).start()
+    try:
+        yield lambda: is_done.wait() and scheme.last
+    finally:
+        begun.set(), may_go.set()
+        thread.join()
+
+
+def test_only_the_finished_weights_bear_a_runs_last_step(run):
+    begun = threading.Event()
+    with (
+        short_run(run, begun) as finished,
+        contextlib.closing(swarmfill.follow(run.config("h0", "w0"))) as following,
+    ):
+        next(following)
+        begun.set()
+        step, weights = next(itertools.dropwhile(lambda each: each[0] < 22, following))
+        assert step == finished()[0] == 22
+        assert torch.equal(weights["words.weight"], finished()[1]["words.weight"])
