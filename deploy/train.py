@@ -1,8 +1,8 @@
 """A small language model under streaming DiLoCo. It saves on SIGTERM. See docs/operations.md.
 
 A worker joins the run, unless the file `found` is in its working directory. It then deletes that
-file and founds, so whatever restarts it never starts a second history. It restores the checkpoint if
-that file is empty, and begins anew if it says `new`. Beside a live run, it deletes it and joins.
+file and founds, so whatever restarts it never starts a second history. It restores the checkpoint
+if that file is empty, and begins anew if it says `new`. Beside a live run, it deletes it and joins.
 """
 
 import argparse

@@ -450,7 +450,8 @@ class Worker:
 
     def close(self) -> None:
         error, batch, self._in_hand = handled.own(sys.exception()), self._in_hand, None
-        if not isinstance(error, Exception) or isinstance(error, SwarmfillError) or self.core.controls.is_noticed:
+        is_own = isinstance(error, Exception) and not isinstance(error, SwarmfillError)
+        if not is_own or self.core.controls.is_noticed:  # A notice also kills a program's loaders.
             batch = None
         self.core.controls.note_ending()
         if batch:

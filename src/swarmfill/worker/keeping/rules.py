@@ -13,7 +13,7 @@ from enum import Enum, auto
 from typing import Any, TypeVar
 
 from swarmfill.group import events
-from swarmfill.net.signatures import INSTANCE_MARK
+from swarmfill.net.name_rules import INSTANCE_MARK
 from swarmfill.worker.keeping import actions
 from swarmfill.worker.keeping.actions import Marks, Until, Write
 from swarmfill.worker.life.state import LifeState
