@@ -294,7 +294,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """From an undialable member: the first by name of itself and the undialable ones that it has
     dialled."""
     lags: bool = False
-    """The sender is a standby that does not keep up with the updates that it receives."""
+    """The sender is a standby that does not keep up with the updates that it receives, or a member
+    with a slow link that has had to give up following them."""
     is_short: bool = False
     """The sender has lately had no descriptor to spare, so it should not lead."""
     drag: Count = 0

@@ -172,7 +172,7 @@ def test_members_that_trail_say_what_they_lack():
 
 
 def test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes(monkeypatch):
-    monkeypatch.setattr(Inquiry, "relays", lambda _: {})
+    monkeypatch.setattr(Inquiry, "relays", lambda *_: {})
 
     def story():
         with run("abcd" * 2, overlap=33) as world:

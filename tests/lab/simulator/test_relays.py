@@ -33,7 +33,7 @@ def test_under_two_cuts_every_region_counts():
             assert len({frozenset(route) for route in view(world).apart}) == 2
             assert not any(each.all_waits() for each in world.workers.values())
 
-    assert_needs_its_rule(story, Inquiry, "relays", lambda _: {})
+    assert_needs_its_rule(story, Inquiry, "relays", lambda *_: {})
 
 
 def test_the_relay_ends_with_the_cuts():

@@ -51,7 +51,7 @@ def test_one_slow_link_is_named_and_does_not_set_the_pace(name, gbps, job, caplo
     since = len(world.checker.step_times) - 1
     world.timeline.run(60)
     assert statistics.mean(gaps_s(world, since)) < 1.02 * usual_s
-    assert named(world) == (name,) and name not in view(world).voters
+    assert named(world) == (name,) and view(world).proposer != name
     assert f"The link of {name} is too slow" in caplog.text
     assert contributors(world, view(world).step) == {*world.workers} - {name}
 
@@ -66,13 +66,13 @@ def it_stands_aside_until_its_link_is_mended():
     assert said("pulls") == ["w1"] and not named(world)
 
 
-def it_loses_its_seat_and_still_counts_now_and_then():
+def test_it_keeps_its_seat_and_still_counts_now_and_then():
     """It can receive the updates, and would add a third to every step."""
     world, usual_s, _ = slowed("w1", 0.03, **TREE | {"step_s": 0.8})
     world.timeline.run(10)
     since, step = len(world.checker.step_times) - 1, view(world).step
     world.timeline.run(150)
-    assert "w1" in view(world).ranked and "w1" not in view(world).voters
+    assert "w1" in view(world).ranked and "w1" in view(world).voters
     assert any("w1" in contributors(world, each) for each in range(step, view(world).step))
     assert statistics.mean(gaps_s(world, since)) < 1.02 * usual_s
     slow_down(world, "w1", 25)
@@ -96,7 +96,7 @@ def a_rest_ends_when_every_other_trainer_has_gone():
     ("story", "owner", "name", "mutant"),
     [
         (it_stands_aside_until_its_link_is_mended, Repairing, "_test_links", lambda *_: iter(())),
-        (it_loses_its_seat_and_still_counts_now_and_then, voters, "spared", lambda *_: set()),
+        (it_stands_aside_until_its_link_is_mended, voters, "spared", lambda *_: set()),
         (
             a_rest_ends_when_every_other_trainer_has_gone,
             Latecomers,

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from swarmfill.group.log.records import Member
 
@@ -99,15 +99,21 @@ def _outlasting_a_machine(names: list[str], machine: Callable[[str], object]) ->
     return names
 
 
-def spared(members: Mapping[str, Member], slow: Collection[str], fit: set[str]) -> set[str]:
-    """The `slow` that lose their seats, since a voter accepts only an update that it holds.
+def spared(
+    members: Mapping[str, Member], behind: Sequence[str], lost: Collection[str], fit: set[str]
+) -> set[str]:
+    """Those of the members `behind` that get no seats, since a voter accepts only an update that
+    it holds, and their links may never bring it.
 
-    They keep them if the `fit` that are left could not survive a death.
+    The first may still make the seats odd, unless it has `lost` track of the run: even if it never
+    votes, the run then survives as many deaths as without it. All may if the `fit` that are left
+    could not survive a death.
     """
-    others = [members[name] for name in fit if name not in slow and name in members]
+    others = [members[name] for name in fit if name not in behind and name in members]
     stable = sum(each.stable for each in others)
-    names = (name for name in slow if name in members)
-    return {n for n in names if (stable if members[n].stable else len(others)) >= LEAST_STABLE}
+    names = [n for n in behind if (stable if members[n].stable else len(others)) >= LEAST_STABLE]
+    hopeful = sorted((n for n in names if n not in lost), key=lambda n: not members[n].stable)
+    return {*names} - {*hopeful[:1]}
 
 
 def eligible(

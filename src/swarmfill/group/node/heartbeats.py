@@ -178,7 +178,8 @@ class Heartbeats:
             merged=replica.round.merged(peer.name),
             ready=ready,
             sets_pace=upward and replica.round.sets_pace(),
-            lags=self.lags,
+            lags=self.lags
+            or (context.me.name in context.view.slow_links and not context.root_report),
             pace_s=replica.round.pace_s,
             frozen_below=upward and self.stalls.frozen_below,
             frozen=self.stalls.frozen,
