@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -46,6 +48,18 @@ def start(site, *names, via):
     for name in names:
         own = {"stable": "true", "handover_folder": "kept"} if name in HOLDERS else {}
         site.launch(name, neighbors=site.addresses[via], listen=site.addresses[name], **own)
+
+
+def start_handover(site):
+    words = "handover", site.addresses["a"], "--yes", "--wait=0", "--credentials=operator"
+    command = [sys.executable, "-m", "swarmfill", *words]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def start_carried(site):
+    start(site, *OLD, "p", via="a")
+    eventually(lambda: site.run("status", "a").exit_code == 0 and "p" in site.members("a"))
+    site.logged("a", "trains with 3")
 
 
 def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
@@ -113,12 +127,45 @@ def test_a_trainer_that_starts_while_the_old_ones_save_waits_for_the_next_run(fl
     start(fleet, *OLD, "p", via="a")
     eventually(lambda: fleet.run("status", "a").exit_code == 0 and "p" in fleet.members("a"))
     fleet.logged("a", "trains with 3")
-    ended = fleet.run("handover", "a", "--yes", "--wait=0").stdout
+    operator = start_handover(fleet)
     eventually(lambda: fleet.status("p")["group"]["handover"] == Stage.ENDED)
     start(fleet, "x", via="p")
     fleet.logged("x", f"for a founder: .*{HANDED_OVER}")
+    assert operator.poll() is None
     (fleet.folder / "saved").touch()
+    ended = operator.communicate()[0]
     assert [fleet.jobs[name].wait() for name in (*OLD, "p")] == [1] * 4
     start(fleet, "p", via="a")
     _, step, moved = entered(fleet, "x")
     assert f"ended at step {step}." in ended and moved == "founder"
+
+
+def test_the_command_fails_and_names_the_only_copy_if_the_holder_dies_before_it_has_saved(fleet):
+    fleet.program[1] = SAVES_SLOWLY + fleet.program[1]
+    start_carried(fleet)
+    operator = start_handover(fleet)
+    eventually(lambda: fleet.status("a")["group"]["handover"] == Stage.ENDED)
+    fleet.kill("p")
+    (fleet.folder / "saved").touch()
+    said = operator.communicate()[0]
+    assert operator.returncode == 1 and "delete no machine" in said
+    assert re.search(r"Keep the rescue file that the log of spot\+", said)
+
+
+@pytest.mark.parametrize("cause", ["the holder dies", "an operator cancels"])
+def test_a_handover_that_is_cancelled_in_its_drain_can_be_given_again(fleet, cause):
+    for name in OLD:
+        (fleet.folder / name / "drains").touch()
+    start_carried(fleet)
+    run, operator = fleet.status("a")["group"]["run"], start_handover(fleet)
+    fleet.logged("p", "has asked for a handover")
+    assert "take no further batch" in fleet.run("status", "a").stdout
+    if cause == "the holder dies":
+        fleet.kill("p")
+        start(fleet, "p", via="a")
+    else:
+        assert not fleet.run("recover", "a", "--cancel-handover").exit_code
+    assert "was cancelled" in operator.communicate()[0] and operator.returncode == 1
+    eventually(lambda: "p" in fleet.members("a") and not any(fleet.members("a", "lagging")))
+    again = fleet.run("handover", "a", "--yes", "--drain=0")
+    assert f"Run {run[:16]} has ended" in again.stdout and "Saved by p." in again.stdout

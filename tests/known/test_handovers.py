@@ -8,8 +8,6 @@ import pytest
 import swarmfill
 from swarmfill.ops import handover
 from tests.ops.runs import run as run
-from tests.start.fleet import Fleet
-from tests.start.story import play
 from tests.start.waiters import alone as alone
 
 
@@ -23,11 +21,3 @@ def test_the_check_of_room_counts_different_folders_on_one_volume(tmp_path, monk
         for name in "abcabc":
             config = swarmfill.Config(credentials=tmp_path, handover_folder=tmp_path / name)
             handover.prepare(config, name, view, enlists=False)
-
-
-@pytest.mark.xfail(
-    reason="closed-job-ignores-its-holders-copy.md", strict=True, raises=AssertionError
-)
-def test_a_closed_job_goes_on_from_a_copy_that_only_a_holder_has(tmp_path, caplog):
-    script = "hands_over", "kills", "settles", "trains", "hands_over", "takes_over", "requeues"
-    play(tmp_path, caplog, 115, True, script, kind=Fleet)

@@ -22,9 +22,6 @@ class Fleet(Story):
     def __init__(self, folder, dice, is_closed):
         self.holders = "pqrst"[: dice.choice([1, 2, 3, 3, 3, 5])]
         super().__init__(folder, dice, is_closed)
-        if is_closed:  # Or a person would have to bring a holder's checkpoint to a trainer.
-            self.shares_file = True
-            self.file("a").parent.mkdir(exist_ok=True)
         self.trainers = [each for each in self.names if each not in self.holders]
 
     async def replaces(self, names):

@@ -16,6 +16,7 @@ from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.descent import Descent, Origin, line_of
 from swarmfill.group.events import Handover, Stage, Standing
 from swarmfill.ops import handover as sidecar
+from swarmfill.ops import wire
 from swarmfill.start import calls, notes
 from swarmfill.start.runner import Means
 from swarmfill.state.tree import Tree
@@ -26,6 +27,10 @@ from tests.ops.statuses import report_of, status_of
 from tests.start.stage import Loop, Machine, wait_for
 
 log = logging.getLogger(__name__)
+
+
+class Unfit(swarmfill.ConfigError):
+    """A machine has too little memory, or lacks its data."""
 
 
 @dataclasses.dataclass(eq=False)
@@ -243,11 +248,22 @@ class Job:
         with self.machines[name].acting():
             sidecar.note_entered(self.notes(name), Origin(run.run, run.descent), is_draining=False)
 
+    def donors(self, start):
+        return {*self.live.members}
+
+    def before_founding(self, name):
+        """These two run in the founder's program, and may raise `Unfit`."""
+
+    def after_founding(self, name):
+        pass
+
     def _supervised(self, name):
         while True:
             try:
                 return self._program(name, self.config(name))
             except swarmfill.JoinRefused:
+                wait_for(asyncio.sleep(2))
+            except (Unfit, wire.NoAnswer):
                 wait_for(asyncio.sleep(2))
             except BadCheckpoint:  # The run's only member has lost its copy, and says so.
                 assert notes.read(self.notes(name)).size == 1
@@ -268,13 +284,15 @@ class Job:
             return step
 
         def found(config, start, note):
+            self.before_founding(name)
             held = held_at(at := note.step if note else step)
             descent = calls.note_founding(config, name, start, held)
             self.begin(held and self.runs[held.run], at, descent, [name])
+            self.after_founding(name)
 
         def join(config, start):
             linger()
-            if not (self.live and {*self.live.members} - self.machines[name].cut_off):
+            if not (self.live and self.donors(start) - self.machines[name].cut_off):
                 if self.holders and self.dice.random() < 0.7:  # Or its pull was cut short.
                     start.on_no_run()
                 raise swarmfill.JoinRefused("there is no run")
@@ -297,5 +315,6 @@ class Job:
         ):
             step = 0  # Its script calls `found` at every start, and counts on the note.
         linger()
-        means = Means(restarting.own_port, None, restore, held_at)
+        saves_to = self.file(name) if name in self.holders else None
+        means = Means(restarting.own_port, saves_to, restore, held_at)
         calls.enter(config, calls.Ways(means, join, name not in self.holders and found, step))

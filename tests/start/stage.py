@@ -16,6 +16,7 @@ import msgspec
 from swarmfill.checkpoint import ancestry
 from swarmfill.net import files
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.roles import Role
 from swarmfill.ops import trust, wire
 from swarmfill.start import calls, copies, runner, take_over, threads
 from swarmfill.worker import restarting
@@ -206,7 +207,7 @@ def install(patch, loop, machines, dice):
         return msgspec.msgpack.decode(msgspec.msgpack.encode(answer), type=type(answer))
 
     @contextlib.contextmanager
-    def own_port(config):
+    def own_port(config, credentials):
         own = _machine.get()
         assert not own.serve
 
@@ -218,7 +219,7 @@ def install(patch, loop, machines, dice):
     async def fetch(source, credentials, run, file):
         address = source.address
         await asyncio.sleep(30 * dice.random() ** 3)
-        answer = await ask(address, credentials, wire.AskCopy(run, 0), wire.Message)
+        answer = await ask(address, credentials, wire.AskCopy(run, 0, source.where), wire.Message)
         if not isinstance(answer, WholeCopy):
             raise wire.NoAnswer(address)
         os.write(file.fileno(), answer.data)
@@ -237,12 +238,16 @@ def install(patch, loop, machines, dice):
     def credentials(name):
         own = SimpleNamespace(
             name=str(name),
+            role=Role.WORKER,
             check=bool,
             require=lambda _: own,
             identity=SimpleNamespace(expires_at_s=1e12),
-            revocations=SimpleNamespace(entries=()),
+            revocations=SimpleNamespace(entries=(), adopt=bool),
         )
         return own
+
+    async def share(*_):
+        return wire.Shared(())
 
     def wall_s():
         return _EPOCH_S + loop.time() + _machine.get().skew_s
@@ -255,6 +260,7 @@ def install(patch, loop, machines, dice):
     patch.setattr(copies, "fetch", fetch)
     patch.setattr(copies, "serve", serve_copy)
     patch.setattr(trust, "exchange", lambda *_: delay())
+    patch.setattr(trust, "Revoker", lambda *_: SimpleNamespace(answer=share))
     patch.setattr(restarting, "own_port", own_port)
     patch.setattr(threads, "run", wait_for)
     patch.setattr(threads, "in_background", in_background)

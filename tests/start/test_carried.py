@@ -3,12 +3,15 @@
 `SEQUENCE_SEEDS=FIRST:STOP` plays other seeds.
 """
 
+import dataclasses
 import random
 
 import pytest
 
 from swarmfill.ops import wire
-from swarmfill.start import notes
+from swarmfill.start import notes, rules
+from swarmfill.start.actions import Canvass
+from swarmfill.start.facts import Call, Facts, Sight
 from swarmfill.start.notes import Note
 from tests.start.fleet import Fleet, upgrades
 from tests.start.story import crash_at_each_write, play, seeds
@@ -56,6 +59,45 @@ def test_the_stories_notice_a_missing_safeguard(fault, tmp_path, caplog, monkeyp
     with pytest.raises(AssertionError, match=r"second run|behind"):
         for seed in range(100):
             play(tmp_path / f"{seed}", caplog, seed, False, upgrades(seed), kind=Fleet)
+
+
+class OnlyHoldersSave(Fleet):
+    def __init__(self, folder, dice, is_closed):
+        super().__init__(folder, dice, is_closed)
+        self.shares_file = False
+        for name in self.names:
+            self.file(name).parent.mkdir(exist_ok=True)
+
+    async def outlives_the_trainers(self):
+        self.train(self.live)
+        self.save(self.holders[0])
+        for name in self.names:
+            await self.stop(name, saves=False)
+
+
+@pytest.mark.parametrize("ending", ["hands_over_unattended", "outlives_the_trainers"])
+def test_a_closed_job_goes_on_from_a_state_that_only_a_holder_has(ending, tmp_path, caplog):
+    script = ending, "replaces_all", "settles"
+    first, second, *_ = play(
+        tmp_path, caplog, SEED, True, script, kind=OnlyHoldersSave
+    ).runs.values()
+    assert second.parent is first and not second.replaces
+
+
+def test_a_trainer_that_no_holder_can_dial_gives_up():
+    run, names = "ab" * 16, ("p", "q", "r")
+    note = Note("copy", run, 9, "a", names, 4, 0, "mean", False, electors=names, is_carried=True)
+    facts = Facts(Call(), names, 600, "t", carried=note, offer=wire.Offer(run, 1, "t:1"))
+
+    def after_a_day(nominee):
+        said = {
+            x: wire.Candidate(run, "", 0, wire.Ballot(x, note, False), nominee, 9) for x in names
+        }
+        news = {"doing": Canvass(offers_to=("p",)), "sight": Sight(said), "now_s": 86_400}
+        return rules.decide(dataclasses.replace(facts, **news))
+
+    assert "p cannot dial this trainer" in str(after_a_day("").error)
+    assert isinstance(after_a_day("other#1"), Canvass)
 
 
 class HiddenFounder(Fleet):

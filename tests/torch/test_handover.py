@@ -194,4 +194,4 @@ def test_a_worker_whose_bit_flips_as_it_saves_does_not_try_for_ever(configs, tmp
         command = pool.submit(hand_over, configs[2], own.listen)
         with pytest.raises(swarmfill.HandedOver, match="had a damaged copy"):
             trainer.until(worker, lambda _: False)
-        command.result()
+        assert "No copy that the next run would find" in str(command.exception())

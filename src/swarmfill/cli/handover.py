@@ -15,15 +15,23 @@ from swarmfill.group.events import MAX_NAMED, Handover
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.name_rules import is_instance
 from swarmfill.net.roles import Act
 from swarmfill.ops import wire
+from swarmfill.ops.handover import keeps_no_copy
+from swarmfill.ops.keeping import Keeping
 from swarmfill.ops.survey import survey
+from swarmfill.start import threads
 from swarmfill.start.take_over import TakeOver
 from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)
 _LAST_STEP_S = 900.0
 _MOST_SHOWN = 5
+_CANCELLED = (
+    "The handover was cancelled, by an operator or because no holder was left to keep a copy. The "
+    "run goes on, so keep its trainers. Try again once `swarmfill status` shows the holders."
+)
 _UNCHECKED = "Not reached, so their folders were not checked"
 
 
@@ -73,6 +81,7 @@ def handover(
     Every worker saves its copy in its handover_folder, and exits. When the programs start again,
     they go on from those copies by themselves. Install the change on every machine first.
     If stable holders save too, the trainers may come back as new machines with empty disks.
+    The command succeeds only once a copy that the next run can begin from is saved.
     """
     credentials = Credentials.load(config.credentials).require(Act.ORDER)
     Preferences(dict(prefer))
@@ -86,9 +95,12 @@ def handover(
     asked = [reached[name] for name in (*needed, *holders)]
     # The rest need not save, but those that will must be counted on a shared volume.
     _require_room([*reached.values()], asked, credentials, wire.HandOver(group.run))
+    instances = [each.name for each in trainers if is_instance(each.name)]
+    if instances and not holders:  # Even if it cannot be reached, it will never come back to vote.
+        raise SwarmfillError(f"{keeps_no_copy(instances[0])} Nothing was changed.")
     fit = [each.name for each in trainers if each.name in reached and not each.undialable]
     fit.sort(key=lambda name: name not in saving)
-    if not fit or founder not in (None, *fit):
+    if not (fit or (holders and not trainers)) or founder not in (None, *fit):
         who = f"{founder} is not a" if founder else "There is no"
         raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")
     founders = tuple(dict.fromkeys(filter(None, (founder, *fit))))[:MAX_NAMED]
@@ -98,13 +110,36 @@ def handover(
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
     click.echo("Draining. The handover goes on even if this command is stopped.")
-    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s, prefer, holders=holders))
-    end = asyncio.run(_await_end([reached[name] for name in founders], credentials, request))
-    click.echo(f"Run {group.run[:16]} has ended at step {end.step}.")
+    counts = [found[at].cancelled for at in reached.values()]
+    terms = Handover(
+        founders,
+        drain_s,
+        wait_s,
+        prefer,
+        holders=holders,
+        trainers_keep=bool(trainers) and all(each.name in saving for each in trainers),
+        attempt=max(each or 0 for each in counts),
+    )
+    places = {name: reached[name] for name in (*founders, *holders)}
+    asyncio.run(_hand_over(places, credentials, group.run, terms, confirms=None not in counts))
+
+
+async def _hand_over(
+    places: Mapping[str, str], credentials: Credentials, run: str, terms: Handover, confirms: bool
+) -> None:
+    """The members exit as soon as they have saved, so they are asked for that beforehand."""
+    async with threads.tasks() as begin:
+        keeping = Keeping(places if confirms else {}, credentials, run, begin)
+        await keeping.until_asked()
+        end = await _await_end([*places.values()], credentials, wire.HandOver(run, terms))
+        click.echo(f"Run {run[:16]} has ended at step {end.step}.")
+        said = "Each worker now saves and exits. Its release does not confirm that, so see its log."
+        if confirms:
+            said = await keeping.outcome(end.holders or terms.founders, _LAST_STEP_S)
     then = f"Start them again, and {end.founder} founds the next."
     if end.holders:
         then = f"Start most of {', '.join(end.holders)} again, and trainers, even with empty disks."
-    click.echo(f"Each worker now saves and exits. {then}")
+    click.echo(f"{said} {then}")
 
 
 def _holders(group: GroupStatus, saving: Collection[str]) -> tuple[str, ...]:
@@ -150,14 +185,18 @@ async def _await_end(
     """Asks several, since any may die meanwhile."""
     assert request.terms
     patience_s, errors = request.terms.drain_s + _LAST_STEP_S, []
-    asks = [wire.ask(at, credentials, request, wire.Ended, patience_s) for at in addresses]
+    asks = [wire.ask(at, credentials, request, wire.Message, patience_s) for at in addresses]
     tasks = [*map(asyncio.create_task, asks)]
     try:
         for answer in asyncio.as_completed(tasks):
             try:
-                return await answer
+                said = await answer
             except SwarmfillError as error:
                 errors.append(error)
+                continue
+            if isinstance(said, wire.Ended):
+                return said
+            raise SwarmfillError(_CANCELLED)
     finally:
         for each in tasks:
             each.cancel()

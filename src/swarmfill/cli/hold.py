@@ -77,7 +77,7 @@ def hold(
 def _hold(
     config: Config, checkpoint: Location | None, every_s: int | None, stops: list[int]
 ) -> None:
-    with Holder(config, functools.partial(_save_at_handover, checkpoint)) as holder:
+    with Holder(config, functools.partial(_save_at_handover, checkpoint), checkpoint) as holder:
 
         def stop(number: int, _: object) -> None:
             stops.append(number)
@@ -115,10 +115,13 @@ def _save_last(holder: Holder, checkpoint: Location, saved_step: int | None) -> 
 
 
 def _save_at_handover(checkpoint: Location | None, holder: Holder) -> None:
-    """Machines that are replaced for an upgrade lose their own copies of this step."""
+    """Machines that are replaced for an upgrade lose their own copies of this step.
+
+    The next run waits for a holder that has saved in its folder, so that one tries only once.
+    """
     try:
         if checkpoint:
-            _save(holder, checkpoint, is_last=True)
+            _save(holder, checkpoint, is_last=not holder.has_folder)
     except (SwarmfillError, OSError) as error:
         log.error("No checkpoint was saved at the handover: %s", error)
 

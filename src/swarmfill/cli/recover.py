@@ -9,11 +9,13 @@ import click
 
 from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
+from swarmfill.group.events import Handover, Stage
 from swarmfill.group.paxos.recovery import require_no_handover
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Act
 from swarmfill.ops import wire
-from swarmfill.ops.survey import choose_origin, reserve, survey_stopped
+from swarmfill.ops.looking import can_be_joined
+from swarmfill.ops.survey import choose_origin, reserve, survey, survey_stopped
 from swarmfill.ops.trust import exchange
 from swarmfill.start.recovering import descent_of_recovery
 
@@ -26,7 +28,7 @@ from swarmfill.start.recovering import descent_of_recovery
     "--cancel-handover",
     "ends_handover",
     is_flag=True,
-    help="The run stopped in a handover, and no worker has saved its copy.",
+    help="The run is held up or has stopped in a handover, and no worker has saved its copy.",
 )
 def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) -> None:
     """Restart a stopped run from the newest state that its survivors agree on.
@@ -36,6 +38,8 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     """
     credentials = Credentials.load(config.credentials).require(Act.ORDER)
     asyncio.run(exchange(config.neighbors, credentials))
+    if ends_handover and asyncio.run(_cancel_in_live_run(config, credentials)):
+        return
     found = asyncio.run(survey_stopped(config.neighbors, credentials))
     origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))
     address = _address_of(origin.name, survivors)
@@ -79,6 +83,23 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
         click.echo(
             f"{name} is in the old run until {now.name} can move it: {untold[name]}", err=True
         )
+
+
+async def _cancel_in_live_run(config: Config, credentials: Credentials) -> bool:
+    """A run that has its majority decides that itself, and needs no recovery."""
+    found = await survey(config.neighbors, credentials)
+    live = {at: x for at, x in found.items() if x.group.member and can_be_joined(x.group)}
+    last = max(live.values(), key=lambda each: each.group.index, default=None)
+    if not (last and last.group.handover and last.cancelled is not None):
+        return False
+    terms = Handover((), 0, 0, stage=Stage.NONE, attempt=last.cancelled)
+    said = await wire.ask_first(
+        live, credentials, wire.HandOver(last.group.run, terms), wire.Message
+    )
+    if isinstance(said, wire.Ended):
+        require_no_handover(Stage.ENDED, True)
+    click.echo(f"The handover is cancelled, and run {last.group.run[:16]} goes on.")
+    return True
 
 
 def _address_of(name: str, found: Mapping[str, wire.Status]) -> str:

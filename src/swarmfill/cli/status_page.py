@@ -11,6 +11,7 @@ from rich.filesize import decimal
 from rich.table import Table
 
 from swarmfill.cli.options import plain
+from swarmfill.group.events import Stage
 from swarmfill.group.members.change_log import REASONS
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops.overview import Overview, Sum
@@ -20,6 +21,12 @@ from swarmfill.ops.trust import expiry_warning
 _DEPARTURES, _DONORS, _SOURCES = 8, 4, 16
 _GBPS = 125e6
 _IDLE_S = 3.0
+_STAGES = {
+    Stage.NONE: "",
+    Stage.DRAINING: "the trainers send what they have trained, and take no further batch",
+    Stage.DRAINED: "the run ends once its last step is vouched for, and a member can keep a copy",
+    Stage.ENDED: "the run has ended, and its members save their copies",
+}
 
 
 def render(seen: Overview) -> RenderableType:
@@ -52,6 +59,7 @@ def _facts(seen: Overview) -> Table:
         *_training(seen),
         (f"no {seen.unit} for", f"{group.idle_s:.0f} s" * (group.idle_s > _IDLE_S), "yellow"),
         ("stopped", group.stalled, "bold red"),
+        ("handover", _STAGES[group.handover], "yellow"),
         ("members", str(len(group.members)), ""),
         ("regions", ", ".join(f"{name} ({count})" for name, count in regions.most_common()), ""),
         ("lagging", ", ".join(lagging) or "nobody", "yellow" if lagging else ""),

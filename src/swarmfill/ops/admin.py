@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +25,7 @@ from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service, observers
 from swarmfill.net.listener import Listener
-from swarmfill.ops import handover, twins, wire
+from swarmfill.ops import calling, handover, twins, wire
 from swarmfill.ops.lost import Lost
 from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, watch_expiry
@@ -85,7 +85,9 @@ class Admin:
         trainer: Callable[[], OfTrainer],
         unit: str,
         address: str,
+        kept: Callable[[], Awaitable[wire.Kept]],
     ) -> None:
+        self._kept = kept
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
         self._unit, self._started_at_s = unit, time.time()
@@ -103,6 +105,8 @@ class Admin:
             tasks.create_task(watch_expiry(self._credentials))
             neighbors = self._config.neighbors
             tasks.create_task(twins.watch(self._credentials, self._as_newcomer, neighbors))
+            name, call = self._credentials.name, self._revoker.compare  # It tells our address.
+            tasks.create_task(calling.keep_calling(name, neighbors, lambda: self._group.view, call))
             tasks.create_task(self._note_comings())
             tasks.create_task(self._deposit_reports())
             if address := self._config.metrics_address:
@@ -130,6 +134,7 @@ class Admin:
             address=self._address,
             is_leaving=trainer.is_leaving,
             has_folder=bool(notes.folder_of(self._config, self._credentials.name)),
+            cancelled=view.cancelled if (view := self._group.view) else 0,
         )
 
     def _as_newcomer(self) -> wire.Status | None:
@@ -219,18 +224,23 @@ class Admin:
 
     async def _hand_over(self, request: wire.HandOver, asker: str) -> wire.Message:
         view, name = self._group.view, self._credentials.name
-        if view and view.run.hex() == request.run:
-            if not request.terms:
-                await asyncio.to_thread(handover.prepare, self._config, name, view, request.enlists)
-                if self._lapsing:
-                    self._lapsing.cancel()
-                self._lapsing = asyncio.create_task(handover.lapse(self._config, name, self._group))
-                return self.status()
-            log.warning("Handing the run over, as %s asked", asker)
-            self._group.submit(request.terms)
-        while (view := self._group.view) and view.run.hex() == request.run:
+        terms, has_moved = request.terms, False
+        if view and view.run.hex() == request.run and not terms:
+            await asyncio.to_thread(handover.prepare, self._config, name, view, request.enlists)
+            if self._lapsing:
+                self._lapsing.cancel()
+            self._lapsing = asyncio.create_task(handover.lapse(self._config, name, self._group))
+            return self.status()
+        while terms and (view := self._group.view) and view.run.hex() == request.run:
             if view.handover and view.stage is Stage.ENDED:
-                return wire.Ended(view.step, view.handover.founders[0], view.handover.holders)
+                return wire.Ended(view.step, view.handover.founder, view.handover.holders)
+            if view.cancelled > terms.attempt:
+                return self.status()
+            if not has_moved and (has_moved := view.awaits(terms)):
+                doing = "Handing the run over" if terms.stage else "Cancelling the handover"
+                log.warning("%s, as %s asked", doing, asker)
+                self._group.submit(terms)
+                continue
             await self._group.has_news.wait()
             self._group.has_news.clear()
         return wire.Refused("it is no longer in that run.")
@@ -246,6 +256,10 @@ class Admin:
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)
+        if isinstance(request, wire.AskKept):
+            if self._group.status().run != request.run:
+                return wire.Refused("it is not in that run.")
+            return await self._kept()
         if isinstance(request, wire.HandOver):
             return await self._hand_over(request, asker)
         if isinstance(request, wire.Reserve):

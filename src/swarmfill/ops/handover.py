@@ -31,17 +31,21 @@ log = logging.getLogger(__name__)
 _LOOK_S, _ASK_S, _LAPSE_S = 1.0, 5.0, 120.0
 
 
+def keeps_no_copy(name: str) -> str:
+    lack = "is an instance of a pool" if is_instance(name) else "has no handover_folder"
+    return (
+        f"{name} {lack}, so it keeps no copy. That needs a stable holder or standby that has a "
+        "handover_folder, and no --founder."
+    )
+
+
 def prepare(config: Config, name: str, view: View, enlists: bool) -> None:
     """Raises `SwarmfillError` unless this worker could save its copy now.
 
     Each check makes the worker's folder, so a second one counts all that share the volume.
     """
     if (folder := notes.folder_of(config, name)) is None:
-        lack = "is an instance of a pool" if is_instance(name) else "has no handover_folder"
-        raise SwarmfillError(
-            f"{name} {lack}, so it keeps no copy. That needs a stable holder or standby that has "
-            "a handover_folder, and no --founder."
-        )
+        raise SwarmfillError(keeps_no_copy(name))
     try:
         folder.mkdir(parents=True, exist_ok=True)
         for draft in () if view.handover else folder.glob("????????-step-*.partial*"):

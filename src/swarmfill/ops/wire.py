@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -101,6 +101,8 @@ class Offer(msgspec.Struct, frozen=True):
     """Where its run would be."""
     is_ready: bool = False
     """It has restored the copy, and asks for the vote."""
+    withdraws: bool = False
+    """This start has failed before its run began, and will never found. It returns the vote."""
 
     def candidacy(self, name: str) -> str:
         return f"{name}#{self.start:x}"
@@ -111,6 +113,8 @@ class AskCopy(Message, frozen=True):
 
     run: Text
     start: Count
+    where: str = ""
+    """In place of that copy, one of the states that it has listed in its `Empty`."""
 
 
 class Piece(Message, frozen=True):
@@ -158,6 +162,8 @@ class Saved(msgspec.Struct, frozen=True):
     role: Role = "current"
     flaws: Flaws | None = Flaws()
     """None until it has been read through. A release that never does so is taken at its word."""
+    size_bytes: Count = 0
+    """Of a file, which its machine gives to others while it waits."""
 
 
 class Empty(Message, frozen=True):
@@ -228,6 +234,20 @@ class Ended(Message, frozen=True):
     holders: tuple[str, ...] = ()
 
 
+class AskKept(Message, frozen=True):
+    """Answered by `Kept`, once `run` has ended for a handover and the worker has tried to save."""
+
+    run: str
+
+
+class Kept(Message, frozen=True):
+    file: str = ""
+    """In its handover folder."""
+    trouble: str = ""
+    is_rescued: bool = False
+    """It has no such folder, and has written a rescue file."""
+
+
 class Share(Message, frozen=True):
     """Offers revocations, and asks for the other side's unless they match `digest`."""
 
@@ -279,6 +299,8 @@ class Status(Message, frozen=True):
     """It has been told to stop, and may still be saving."""
     has_folder: bool = True
     """It would keep its copy in a handover."""
+    cancelled: int | None = None
+    """How many handovers its run has cancelled. None from a release that knows no `AskKept`."""
 
 
 class Shared(Message, frozen=True):
@@ -299,10 +321,11 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | AskEmpty | AskCopy | AskReports | Reserve | Recover | Move | HandOver | Share
+_Question = AskStatus | AskEmpty | AskCopy | AskKept | AskReports
+Request = _Question | Reserve | Recover | Move | HandOver | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    Status | Empty | Candidate | Reports | Ended | Shared | Refused
+    Status | Empty | Candidate | Reports | Ended | Kept | Shared | Refused
 )
 Answer = TypeVar("Answer", bound=Message)
 
@@ -342,12 +365,14 @@ async def ask(
     request: Request,
     kind: type[Answer],
     patience_s: float = PATIENCE_S,
+    on_sent: Callable[[], object] = bool,
 ) -> Answer:
     """Raises `NoAnswer`, or `CredentialsError` if the two ends do not accept each other."""
     try:
         async with asyncio.timeout(patience_s):
             with contextlib.closing(await connect(address, Service.STATUS, credentials)) as link:
                 link.send(request)
+                on_sent()
                 answer, _ = await link.receive(_ANSWERS)
     except SwarmfillError:
         raise

@@ -19,7 +19,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Role
 from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.progress import Progress
-from swarmfill.start import calls, rules
+from swarmfill.start import calls, notes, rules
 from swarmfill.start.actions import Start
 from swarmfill.start.runner import Means
 from swarmfill.state.layout import Capture, Description
@@ -42,14 +42,22 @@ _LEAST_STOCK_BYTES = 256 << 20
 class Holder:
     """Pulls the state, and then follows the run on a thread of its own until it is closed."""
 
-    def __init__(self, config: Config, on_handover: Callable[[Holder], object] = bool) -> None:
+    def __init__(
+        self,
+        config: Config,
+        on_handover: Callable[[Holder], object] = bool,
+        saves_to: Location | None = None,
+    ) -> None:
         """`on_handover` runs on that thread, and may `save` the step at which the run has ended."""
         self._progress, self._on_handover = Progress(), on_handover
         self._failure: BaseException | None = None
-        if Credentials.load(config.credentials).role is Role.OBSERVER:
+        credentials = Credentials.load(config.credentials)
+        if observes := credentials.role is Role.OBSERVER:
             config = dataclasses.replace(config, stable=False, handover_folder=None)
+        self.has_folder = bool(notes.folder_of(config, credentials.name))
+        """It saves its copy there in a handover, before `on_handover` runs."""
         copies: list[Location] = []
-        means = Means(own_port, restore=lambda path, _: copies.append(path))
+        means = Means(None if observes else own_port, saves_to, lambda path, _: copies.append(path))
         calls.enter(config, calls.Ways(means, functools.partial(self._enter, copies)))
         self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
         self._thread.start()
@@ -181,6 +189,7 @@ def _describe(config: Config, start: Start) -> Description:
             with contextlib.closing(Puller(credentials, donors)) as puller:
                 return puller.description()
         except NoRunFound as refusal:
+            start.on_no_run()
             if (left_s := give_up_at - time.monotonic()) <= 0:
                 raise
             log.warning("Waiting %.0f s more for a founder: %s.", left_s, refusal.reason)

@@ -24,6 +24,8 @@ class Start:
     """Its program has called `found` of its own accord, and may do so at every start."""
     founding_wait_s: float | None = None
     """How long the run that it founds waits for latecomers. None if it waits for all."""
+    holders: tuple[str, ...] = ()
+    """That run waits for most of these too, since they have spent their votes on it."""
     descent: Descent | None = None
     """Of that run, unless it is from a state of the program's choosing."""
     seen: Sequence[Dated] = ()
@@ -34,6 +36,8 @@ class Start:
     """The file in which a person has told it to found."""
     on_no_run: Callable[[], None] = lambda: None
     """For a join to call whenever no neighbor was in a run. It raises to take the start back."""
+    on_founding: Callable[[], None] = lambda: None
+    """It is called before anybody can hear of the run that this worker founds."""
 
     def descent_from(self, ancestor: Ancestor | None) -> Descent:
         if not ancestor:
@@ -66,6 +70,11 @@ class Look(Asking):
 
     joins: bool = False
     """It ends as soon as a run answers that this machine should join."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Listen(Asking):
+    """Answer on the port, and ask the neighbors and whoever has called for a run to join."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -108,6 +117,8 @@ class Source(NamedTuple):
     """The addresses and sizes of further copies, which may give some of its tensors' bytes."""
     nominators: tuple[str, ...]
     """The offer is repeated to these meanwhile."""
+    where: str = ""
+    """As `AskCopy` has it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -150,7 +161,7 @@ class Refuse(_Action):
     error: Exception
 
 
-Action = Join | Vote | Canvass | Claim | Found | Wait | Refuse | Look | Load
+Action = Join | Vote | Canvass | Claim | Found | Wait | Refuse | Look | Listen | Load
 
 
 @dataclass(frozen=True, kw_only=True)

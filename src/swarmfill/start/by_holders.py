@@ -2,6 +2,7 @@
 
 Only the holders that the run's last record names have a vote. Each stores its one vote first, and
 gives it to one start of one process, so no restart can use it again. That alone makes it safe.
+A start that fails before its run has begun returns the votes, as its last act.
 
 The rest saves time. Holders nominate one trainer at a time, for as long as it keeps asking. Only
 that one fetches the copy, and it asks for votes once its program has restored that and most of them
@@ -48,6 +49,10 @@ def heard_of(known: Note | None, answers: looking.Answers) -> Note | None:
         elif note and known and note.run == known.run:  # A vote adds its candidate's address.
             known = replace(known, addresses=(*dict.fromkeys(known.addresses + note.addresses),))
     return known
+
+
+def has_nominee(answers: looking.Answers) -> bool:
+    return any(isinstance(x, wire.Candidate) and x.ballot and x.nominee for x in answers.values())
 
 
 def is_left_to_holders(facts: Facts) -> bool:
@@ -143,11 +148,12 @@ def _obstacle(
 
 def _wait(facts: Facts, reason: str, *offers_to: str) -> Canvass | Refuse:
     """It waits for as long as a nominee is at work, since a large copy may take any time."""
-    if not offers_to and facts.now_s - max(facts.since_s, facts.offered_at_s) >= facts.wait_s:
-        return Refuse(error=NoRunFound(reason))
     is_new = offers_to and not (
         isinstance(facts.doing, Canvass) and facts.doing.offers_to == offers_to
     )
+    is_idle = not (is_new or (offers_to and has_nominee(facts.answers)))
+    if is_idle and facts.now_s - max(facts.since_s, facts.nominated_at_s) >= facts.wait_s:
+        return Refuse(error=NoRunFound(reason))
     warning = "" if is_new else f"Still waiting: {reason}."
     return Canvass(offers_to=offers_to, pause_s=0.0 if is_new else _PAUSE_S, warning=warning)
 

@@ -33,6 +33,18 @@ def rules_out_founding(group: GroupStatus, note: Note) -> bool:
     return continues(group, note) or (is_related and looking.can_be_joined(group))
 
 
+def is_given_up(facts: Facts, note: Note) -> bool:
+    """A person has gone back from a handover whose holders would still elect any new trainer.
+
+    A founder with an empty disk need not know of the handover, but it has given up its line.
+    """
+    if not (note.is_carried and note.is_open):
+        return False
+    runs = (each.origin for each in looking.groups_in(facts.answers).values())
+    related = (each for each in runs if are_related(each.run, note.origin.run))
+    return any(gives_up(x, note.origin) and not gives_up(note.origin, x) for x in related)
+
+
 def wants(facts: Facts, voter: Voter, group: GroupStatus) -> bool:
     note = voter.note
     if not (group.member and looking.can_be_joined(group)):

@@ -21,7 +21,7 @@ from swarmfill.start import notes, threads
 from swarmfill.start.actions import Found, Join, Start
 from swarmfill.start.facts import Asks, Call, Misfit
 from swarmfill.start.notes import Note
-from swarmfill.start.runner import Carried, Listen, Means, Runner
+from swarmfill.start.runner import Means, OwnPort, Runner, StartAgain
 
 
 class Ways(NamedTuple):
@@ -55,13 +55,13 @@ _declared: dict[object, _Declared] = {}
 
 
 def should_restore(
-    config: Config, checkpoint: Location | None, can_found: bool, listen: Listen
+    config: Config, checkpoint: Location | None, can_found: bool, listen: OwnPort
 ) -> bool:
     call = Call(Asks.SHOULD_RESTORE, can_found=can_found, is_closed=True)
     action = Runner(config, call, Means(listen, checkpoint)).settle()
     choice = action.choice if isinstance(action, Found) else None
     _declare(config, _Declared(Call(is_closed=True, choice=choice), checkpoint))
-    return bool(choice and choice.chosen and choice.chosen.state.role == "current")
+    return bool(choice and choice.is_own_checkpoint)
 
 
 def should_found(config: Config, is_closed: bool, word: Path | None = None) -> bool:
@@ -82,11 +82,14 @@ def enter(config: Config, ways: Ways) -> Any:
     declared = _declared.pop(_key(config), _Declared())
     try:
         is_spare = bool(ways.standby and not config.wanted_size)
+        listens = bool(ways.means.listen and config.neighbors and not ways.found)
         call = declared.call._replace(
-            step=ways.founds_at, can_found=bool(ways.found), is_spare=is_spare
+            step=ways.founds_at, can_found=bool(ways.found), is_spare=is_spare, listens=listens
         )
-        runner = Runner(config, call, ways.means._replace(checkpoint=declared.checkpoint))
-        return _enter(config, ways, runner, declared.word)
+        checkpoint = declared.checkpoint or ways.means.checkpoint
+        runner = Runner(config, call, ways.means._replace(checkpoint=checkpoint))
+        with runner.returning_votes():
+            return _enter(config, ways, runner, declared.word)
     finally:
         declared.end()
 
@@ -96,6 +99,7 @@ def note_founding(config: Config, name: str, start: Start, ancestor: Ancestor | 
 
     Only then is a person's word used up.
     """
+    start.on_founding()
     descent, home = start.descent_from(ancestor), notes.home_of(config, name)
     if ancestor and home and descent.given_up:
         with contextlib.suppress(OSError):  # The sidecar does the same, later, and logs a failure.
@@ -118,10 +122,10 @@ def _enter(config: Config, ways: Ways, runner: Runner, word: Path | None) -> Any
             _use_up(word)
             try:
                 return _join(config, ways, runner, action)
-            except Carried:
+            except StartAgain:
                 misfit = None
             except JoinRefused as refusal:
-                if not runner.finds_holders():
+                if not runner.must_start_again():
                     raise
                 misfit, has_changed = None, has_changed or refusal.state_changed
             except (LayoutMismatch, OtherRelease) as error:
@@ -133,7 +137,7 @@ def _enter(config: Config, ways: Ways, runner: Runner, word: Path | None) -> Any
         if has_changed and not refusal.state_changed:
             raise type(refusal)(refusal.reason, True) from refusal
         raise
-    start = dataclasses.replace(action.start, word=word)
+    start = dataclasses.replace(action.start, word=word, on_founding=runner.note_founding)
     return _found(config, ways, runner, dataclasses.replace(action, start=start))
 
 
@@ -154,7 +158,7 @@ def _join(config: Config, ways: Ways, runner: Runner, action: Join) -> Any:
         reuses, neighbors = action.reuses or config.reuse_state, config.neighbors or [*members]
         config = dataclasses.replace(config, reuse_state=reuses, neighbors=neighbors)
     way = ways.standby if ways.standby and not action.trained else ways.join
-    entered = way(config, dataclasses.replace(action.start, on_no_run=runner.look_for_holders))
+    entered = way(config, dataclasses.replace(action.start, on_no_run=runner.on_no_run))
     if action.spends:
         runner.note_joined()
     return _Promoted(entered) if ways.standby and action.trained else entered

@@ -58,6 +58,13 @@ class Decision(NamedTuple):
     """Of the run that is founded from it."""
     unread: Sequence[Held] = ()
     """Their holders must read these through before anything can be decided."""
+    giver: tuple[str, Empty] | None = None
+    """The address and the answer of a holder from which the chosen one must fetch its state."""
+
+    @property
+    def is_own_checkpoint(self) -> bool:
+        """The program restores that itself. Any other state is loaded when it joins."""
+        return bool(self.chosen and self.chosen.state.role == "current" and not self.giver)
 
 
 def decide(answers: looking.Answers, own: Empty) -> Decision:
@@ -79,7 +86,20 @@ def decide(answers: looking.Answers, own: Empty) -> Decision:
         return Decision(objections[0])
     if not (held := _pooled(waiters)):
         return Decision("nobody has a checkpoint, so the run has to be founded")
-    return _choose(held, _entered(waiters))
+    return _given_to_trainer(_choose(held, _entered(waiters)), answers)
+
+
+def _given_to_trainer(choice: Decision, answers: looking.Answers) -> Decision:
+    """A holder has no model, so a trainer must found from what only that holder has."""
+    if not (chosen := choice.chosen) or chosen.by.can_found:
+        return choice
+    trainers = [each for each in looking.waiters_in(answers) if each.can_found]
+    if not (trainers and chosen.state.size_bytes):
+        return Decision(f"only {chosen}, the newest checkpoint. Copy it to a worker")
+    trainer = max(trainers, key=lambda each: each.life)
+    giver = next(at for at, each in answers.items() if each == chosen.by), chosen.by
+    reason = f"{trainer.name} is to restore the run, since {chosen}"
+    return Decision(reason, Held(trainer, chosen.state), choice.descent, giver=giver)
 
 
 def overtaking(group: GroupStatus, waiters: Sequence[Empty]) -> Held | None:
@@ -202,8 +222,6 @@ def _choose(held: Sequence[Held], entered: Sequence[Origin]) -> Decision:
             f"{chosen}, which has gained infinity, and {sound[0]}. Move away the checkpoint that "
             "you give up"
         )
-    if not chosen.by.can_found:
-        return Decision(f"only {chosen}, the newest checkpoint. Copy it to a worker")
     if chosen.state.role == "beside":
         return Decision(
             f"{chosen}, which is newer than any sound current checkpoint. Put it in that one's "

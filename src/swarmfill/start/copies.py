@@ -43,13 +43,12 @@ async def serve(link: Link, request: wire.AskCopy, path: Path) -> None:
             request, _ = await link.receive(_REQUESTS)
 
 
-async def decline_pull(link: Link) -> None:
-    """Or a joiner or an operator could only tell that this port hangs up."""
+async def decline_pull(reason: str, link: Link) -> None:
     while True:
         async with asyncio.timeout(transfer.SILENCE_S):
             request, _ = await link.receive(transfer.REQUESTS)
         if isinstance(request, transfer.Open):
-            link.send(transfer.Refused(request.session, transfer.AWAITS_FOUNDER))
+            link.send(transfer.Refused(request.session, reason))
             return
 
 
@@ -97,7 +96,7 @@ class _Fetch:
 
     async def _header_bytes(self, address: str) -> int:
         with contextlib.closing(await self._connect(address)) as link, _blaming(address):
-            link.send(wire.AskCopy(self._run, 0))
+            link.send(wire.AskCopy(self._run, 0, self._source.where))
             return _LENGTH_BYTES + int.from_bytes((await _receive(link))[:_LENGTH_BYTES], "little")
 
     async def _work(self, address: str, shift: int) -> None:
@@ -105,7 +104,7 @@ class _Fetch:
             asked: list[int] = []
             while True:
                 while len(asked) < _AHEAD and (start := self._next_for(address)) is not None:
-                    link.send(wire.AskCopy(self._run, start + shift))
+                    link.send(wire.AskCopy(self._run, start + shift, self._source.where))
                     asked.append(start)
                 if not asked:
                     return

@@ -42,6 +42,9 @@ class Call(NamedTuple):
     """What that person gives up."""
     is_spare: bool = False
     """It is a standby that trains only if its program promotes it."""
+    listens: bool = False
+    """It waits for a run on its port, where the members call it. A holder does so from its start,
+    and a stable standby once its neighbors have had no run."""
 
 
 class Sight(NamedTuple):
@@ -112,10 +115,13 @@ class Facts:
     carried: Note | None = None
     """A holder's note, if this trainer found no run to join, and heard of that handover."""
     offer: wire.Offer | None = None
-    offered_at_s: float = 0.0
+    nominated_at_s: float = 0.0
+    """When a holder last named any nominee."""
     failures: tuple[str, ...] = ()
     """A holder's name for each time that its copy was damaged, or did not arrive."""
 
+    callers: tuple[str, ...] = ()
+    """The addresses of workers that have called, and are asked for as long as they are in a run."""
     doing: Asking | None = None
     sight: Sight | None = None
     """The last. When the rules are asked, it has come of `doing`."""

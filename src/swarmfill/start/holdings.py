@@ -17,6 +17,7 @@ from swarmfill.checkpoint.locations import Location, Url
 from swarmfill.checkpoint.ranking import EARLIER, Checkpoint
 from swarmfill.descent import are_related, is_later
 from swarmfill.errors import SwarmfillError
+from swarmfill.net.revocation import Revocation
 from swarmfill.ops.wire import Flaws, Role, Saved
 from swarmfill.start import notes
 
@@ -98,7 +99,22 @@ class Holdings:
         where = os.fsencode(path).decode(errors="backslashreplace")
         if where in self._wanted and key not in self._flaws:
             self._flaws[key] = _flaws(where, copy, copy.whole, current)
-        return _state(where, copy, role, self._flaws.get(key))
+        return replace(
+            _state(where, copy, role, self._flaws.get(key)), size_bytes=copy.stat.st_size
+        )
+
+
+def glimpse(place: Location) -> tuple[list[Saved], list[Revocation]]:
+    """What the header of that checkpoint says, if it can be read."""
+    with contextlib.suppress(OSError, ValueError, SwarmfillError), contextlib.ExitStack() as stack:
+        found: Checkpoint
+        if isinstance(place, Url):
+            (download := stack.enter_context(contextlib.closing(Download(place, "read")))).find()
+            found = download.chosen
+        else:
+            found = Copy(place)
+        return [_state(str(place), found, "current", None)], [*found.contents.revocations]
+    return [], []
 
 
 def _state(where: str, found: Checkpoint, role: Role, flaws: Flaws | None) -> Saved:

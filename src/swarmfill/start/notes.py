@@ -77,8 +77,8 @@ class Note(msgspec.Struct, frozen=True):
     """Each change of the founder raises it."""
     forced: bool = False
     voted_for: str = ""
-    """It never changes, since that founder may have used the vote. A trainer that has no note is
-    named with a label for one start of its process."""
+    """It never moves, since that founder may have used the vote. A trainer that has no note is
+    named with a label for one start of its process, which alone can return the vote."""
     used: bool = False
     """Some run has gone on, so the vote is over, even if a `force` makes the note pending again."""
     force: Force | None = None
@@ -258,7 +258,7 @@ def update(folder: Path, run: str, change: Callable[[Note], Note]) -> Note | Non
         if not (old := read(folder)) or old.run != run:
             return None
         new = change(old)
-        assert old.voted_for in ("", new.voted_for)
+        assert old.voted_for in ("", new.voted_for) or ("#" in old.voted_for and not new.voted_for)
         if new != old:
             _write(folder, new)
         return new

@@ -25,10 +25,12 @@ from swarmfill.start.actions import (
     Claim,
     Found,
     Join,
+    Listen,
     Load,
     Look,
     Refuse,
     Right,
+    Source,
     Start,
     Vote,
     Wait,
@@ -47,8 +49,13 @@ _SECOND_RUN = (
     "This worker founds a second run, since %s is still in the one that it has restored. Stop it "
     "and have it join, or else stop the workers of that run."
 )
+_GIVEN_UP = (
+    "Somebody has restored another state in place of the handover at step %d, so no run goes on "
+    "from that. Its copy stays in the handover_folder."
+)
 _LAST_LOOK = Look(is_last=True, joins=True)
-_TOLD_PAUSE_S, _MISFIT_PAUSE_S = 1.0, 0.5
+_TOLD_PAUSE_S, _MISFIT_PAUSE_S, _LISTEN_PAUSE_S = 1.0, 0.5, 0.2
+_MOST_SHOWN = 8
 
 
 def decide(facts: Facts) -> Action:
@@ -65,7 +72,7 @@ def wants(facts: Facts, group: GroupStatus) -> bool:
         return False
     if facts.misfit or facts.carried:
         return not group.handover
-    if isinstance(doing, Wait) or facts.call.asks is Asks.SHOULD_FOUND or _is_asked(facts):
+    if isinstance(doing, Wait | Listen) or facts.call.asks is Asks.SHOULD_FOUND or _is_asked(facts):
         return True
     # The run that a program has left for its next stage may still have members.
     left = held.run if held and not held.is_restored else None
@@ -84,6 +91,8 @@ def _by_rule(facts: Facts) -> Action | Right:
         return _on_list(facts, doing)
     if isinstance(doing, Vote) and voter:
         return _in_vote(facts, voter)
+    if isinstance(doing, Listen):
+        return _listen(facts)
     if members := _members(facts):
         return _join(facts, members, warning=_JOINS_INSTEAD % members[0])
     if call.asks is Asks.SHOULD_RESTORE:
@@ -117,7 +126,11 @@ def _found(facts: Facts, right: Right) -> Action:
             if looking.can_be_joined(group) and are_related(group.origin.run, held.run):
                 descent, warning = Descent(), warning or _SECOND_RUN % address
     wait_s = right.terms.wait_s if right.terms else None
-    start = Start((), _calls_found(facts), wait_s, descent, seen)
+    terms, is_elected = right.terms, right.is_voted or facts.carried
+    holders = (
+        terms.electors if terms and terms.is_carried and is_elected and not terms.force else ()
+    )
+    start = Start((), _calls_found(facts), wait_s, holders, descent, seen)
     return Found(start=start, terms=right.terms, unused=note, note=used, warning=warning)
 
 
@@ -146,10 +159,15 @@ def _as_called(facts: Facts) -> Action | Right:
     """It differs from the program only after a handover, or on the closed list's choice."""
     call, note, held = facts.call, facts.note, facts.held
     chosen = call.choice and call.choice.chosen
-    if note and call.choice and chosen and chosen.state.role != "current" and call.can_found:
-        return _load_choice(note, call.choice)
+    if call.choice and not call.choice.is_own_checkpoint and call.can_found:
+        if call.choice.giver:
+            return _fetch_choice(call.choice)
+        if note:
+            return _load_choice(note, call.choice)
     if call.step is None:
-        return _load_copy(facts, note) if note and note.pending else _join(facts, ())
+        if note and note.pending:
+            return _load_copy(facts, note)
+        return Listen() if call.listens else _join(facts, ())
     if note and not _is_asked(facts):
         if note.is_provisional and note.pending and held and not facts.sight:
             return Look()
@@ -217,10 +235,29 @@ def _in_vote(facts: Facts, voter: Voter) -> Action | Right:
     """Once the vote is over, a closed job chooses among its saved states."""
     if members := _members(facts):
         return _join(facts, members)
+    if by_vote.is_given_up(facts, voter.note):
+        return Vote(note=voter.note.closed(), warning=_GIVEN_UP % voter.note.step)
     is_live = any(map(looking.can_be_joined, looking.groups_in(facts.answers).values()))
     stands = voter.has_won(facts.wall_s) and not facts.objection
     stays = voter.note.is_open or stands or (is_live and _has_forced_copy(facts))
     return by_list.FIRST if facts.call.is_closed and not stays else by_vote.decide(facts, voter)
+
+
+def _listen(facts: Facts) -> Join | Listen | Refuse:
+    """The pull chooses among the neighbors' runs as it always does."""
+    if members := _members(facts):
+        return _join(facts, [*dict.fromkeys((*members, *facts.neighbors))])
+    said = (_in_no_run(at, facts.answers.get(at)) for at in facts.neighbors[:_MOST_SHOWN])
+    reason = f"no neighbor is in a live run, and no member has called ({'; '.join(said)})"
+    if facts.now_s - facts.since_s >= facts.wait_s:
+        return Refuse(error=NoRunFound(reason))
+    return Listen(pause_s=_LISTEN_PAUSE_S, warning=f"Waiting for a founder: {reason}.")
+
+
+def _in_no_run(address: str, answer: looking.Answer) -> str:
+    if isinstance(answer, wire.Status) and answer.group.run:
+        return f"the run at {address} has stopped"
+    return str(answer).rstrip(".") if isinstance(answer, Exception) else f"{address} waits"
 
 
 def _on_list(facts: Facts, doing: Wait) -> Action:
@@ -233,6 +270,10 @@ def _on_list(facts: Facts, doing: Wait) -> Action:
     if isinstance(outcome := by_list.decide(facts, doing), Wait):
         return outcome
     warning = "Nobody holds the run, and this machine has its newest checkpoint."
+    if outcome.giver:
+        warning = f"Nobody holds the run, and {outcome.reason}."
+    if facts.call.asks is Asks.ENTER and outcome.giver:
+        return _fetch_choice(outcome, warning)
     if facts.call.asks is Asks.ENTER and voter:
         return _load_choice(voter.note, outcome, warning)
     return Found(start=Start(), choice=outcome, warning=warning)
@@ -246,6 +287,17 @@ def _load_choice(note: Note, choice: Decision, warning: str = "") -> Load:
         note = replace(note, step=state.step, size=1, prefer={})
     file = None if state.role == "current" else PurePath(state.where).name
     return Load(file=file, terms=note, choice=choice, warning=warning)
+
+
+def _fetch_choice(choice: Decision, warning: str = "") -> Load:
+    """Holders follow only streaming runs, whose programs bring the reduction themselves."""
+    assert choice.chosen and choice.giver
+    state, (address, holder) = choice.chosen.state, choice.giver
+    note = holder.ballot.note if holder.ballot else None
+    if not note or note.is_provisional or (state.run, state.step) != (note.origin.run, note.step):
+        note = Note("", state.run.hex(), state.step, "", (), 1, 0.0, "mean", trained=True)
+    source = Source(holder.name, address, state.size_bytes, (), (), state.where)
+    return Load(file=None, terms=note, choice=choice, source=source, warning=warning)
 
 
 def _from_choice(facts: Facts, loaded: Loaded, choice: Decision) -> Refuse | Right:

@@ -14,7 +14,7 @@ import secrets
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -31,7 +31,7 @@ from swarmfill.net.advertising import advertised
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.net.roles import Act
+from swarmfill.net.roles import Act, Role
 from swarmfill.ops import looking, trust, wire
 from swarmfill.start import answering, by_holders, copies, notes, rules, threads
 from swarmfill.start.actions import (
@@ -41,6 +41,7 @@ from swarmfill.start.actions import (
     Claim,
     Found,
     Join,
+    Listen,
     Load,
     Look,
     Refuse,
@@ -49,7 +50,7 @@ from swarmfill.start.actions import (
     Wait,
 )
 from swarmfill.start.facts import Asks, Call, Facts, Loaded, Misfit, Sight, Storage
-from swarmfill.start.holdings import Holdings
+from swarmfill.start.holdings import Holdings, glimpse
 from swarmfill.start.notes import Note
 from swarmfill.start.voting import Voter
 
@@ -60,24 +61,25 @@ _PATIENCE_S = 5.0
 _KNOCK_S = 2.0
 """Less than the patience of the trainer that has asked."""
 _REPEAT_S, _ANNOUNCE_S = 30.0, 1.0
+_MOST_CALLERS, _WITHDRAWALS = 8, 3
 
-Listen = Callable[[Config], contextlib.AbstractContextManager[Listener]]
+OwnPort = Callable[[Config, Credentials], contextlib.AbstractContextManager[Listener]]
 
 
 class Means(NamedTuple):
     """What the runner needs of the layers above it."""
 
-    listen: Listen | None = None
+    listen: OwnPort | None = None
     """Opens the worker's port."""
     checkpoint: Location | None = None
-    """A closed job's."""
+    """A closed job's, or a holder's."""
     restore: Callable[[Location, Note], object] = lambda *_: None
     ancestor_at: Callable[[int], Ancestor | None] = lambda _: None
     """What a run continues that is founded from the program's state at that step."""
 
 
-class Carried(Exception):
-    """There is no run to join, and holders wait for a trainer to found the next."""
+class StartAgain(Exception):
+    """A join has found no run, and the rules have something better to do than to wait in it."""
 
 
 class Runner:
@@ -89,6 +91,9 @@ class Runner:
     def __init__(self, config: Config, call: Call, means: Means) -> None:
         self._config, self._means, self._said = config, means, ("", 0.0)
         self._folder: Path | None = None
+        self._has_asked = self._has_founded = False
+        self._voters: dict[str, wire.Offer] = {}
+        """The holders that this trainer has asked for their votes, by address."""
         held = None if call.step is None else means.ancestor_at(call.step)
         self._facts = Facts(call, config.neighbors, config.founder_wait_s, held=held)
         has_files = config.handover_folder is not None or held or call.asks is Asks.SHOULD_RESTORE
@@ -116,19 +121,26 @@ class Runner:
                 self._load(action)
             action = self._decide()
         self._learn(carried=None)
+        if self._has_asked:  # For the worker, whose folder may be read-only.
+            revocation.restored.update(self.credentials.revocations.entries)
         return action
 
-    def finds_holders(self) -> bool:
-        """For a join that has found no run, or lost it. If so, the start must be settled again."""
-        if not (self._facts.may_offer and self._config.neighbors):
+    def must_start_again(self) -> bool:
+        """For a join that has found no run, or lost it. This machine then waits for the members'
+        call, or else turns to holders that carry the run."""
+        config, facts = self._config, self._facts
+        listens = facts.call.listens or (facts.call.is_spare and config.stable)
+        if not (config.neighbors and (listens or facts.may_offer)):
             return False
-        look = looking.glance(self._config.neighbors, self.credentials, looking.can_be_joined)
+        addresses = (*facts.callers, *config.neighbors)
+        look = looking.glance(addresses, self.credentials, looking.can_be_joined)
         members, answers = threads.run(look)
-        return not members and self._hear_of_holders(answers)
+        self._learn(call=facts.call._replace(listens=listens))
+        return not members and (listens or self._hear_of_holders(answers))
 
-    def look_for_holders(self) -> None:
-        if self.finds_holders():
-            raise Carried
+    def on_no_run(self) -> None:
+        if self.must_start_again():
+            raise StartAgain
 
     def _hear_of_holders(self, answers: looking.Answers) -> bool:
         config, facts = self._config, self._facts
@@ -144,12 +156,35 @@ class Runner:
         self._learn(carried=note, loaded=facts.loaded if facts.carried else None)
         return True
 
+    def note_founding(self) -> None:
+        self._has_founded = True
+
+    @contextlib.contextmanager
+    def returning_votes(self) -> Iterator[None]:
+        """The votes went to this start alone. If it ends with no run, nobody can ever use them."""
+        try:
+            yield
+        except (Exception, SystemExit, KeyboardInterrupt):
+            if self._voters and not self._has_founded:
+                threads.run(self._withdraw())
+            raise
+
+    async def _withdraw(self) -> None:
+        async def tell(address: str, offer: wire.Offer) -> None:
+            word = wire.AskEmpty(offers=replace(offer, withdraws=True))
+            for _ in range(_WITHDRAWALS):
+                if isinstance(await looking.ask(address, self.credentials, word), wire.Message):
+                    return
+                await asyncio.sleep(_ANNOUNCE_S)
+
+        await asyncio.gather(*(tell(*each) for each in self._voters.items()))
+
     def note_joined(self) -> None:
         with contextlib.suppress(OSError):  # Its next start then restores an old step in vain.
             self._update(Note.spent)
 
     def put_back(self, unused: Note) -> None:
-        """Nothing has started, so the note counts again. A vote is never taken back."""
+        """Nothing has started, so the note counts again. Its own vote stays."""
         self._update(lambda note: replace(unused, voted_for=note.voted_for))
 
     async def announce(self, is_over: Callable[[], bool]) -> None:
@@ -217,11 +252,12 @@ class Runner:
             self._means.restore(Path(f"/proc/self/fd/{file.fileno()}"), note)
         held = self._means.ancestor_at(note.step)
         if not held or held.run != note.origin.run:
-            raise BadCheckpoint(f"It is not step {note.step} of the run that was handed over.")
+            raise BadCheckpoint(f"It is not step {note.step} of the run that it was to be.")
 
-    async def _keep_asking(self, first: Look | Vote | Canvass | Wait) -> Action:
+    async def _keep_asking(self, first: Look | Listen | Vote | Canvass | Wait) -> Action:
         """For as long as the port is to give one kind of answer."""
         self._learn(since_s=time.monotonic(), life=secrets.randbits(63), storage=Storage())
+        await self._recall(first)
         self._holdings = Holdings(self._means.checkpoint, self._folder)
         self._has_won, self._reading = asyncio.Event(), None
         action: Action = first
@@ -233,6 +269,9 @@ class Runner:
                     self._listen(port)
                 members, answers = await self._ask_all(action)
                 self._learn(sight=Sight(answers, members, is_first))
+                self._keep_callers(members, answers)
+                if by_holders.has_nominee(answers):
+                    self._learn(nominated_at_s=time.monotonic())
                 if isinstance(action, Canvass) or (self._facts.misfit and self._facts.may_offer):
                     self._hear_of_holders(answers)
                 elif not (members or isinstance(action, Look | Claim)):
@@ -242,6 +281,25 @@ class Runner:
                         self._hear_of_holders(answers)
                 action, is_first = self._decide(), False
         return action
+
+    async def _recall(self, first: Asking) -> None:
+        """Takes in what this machine has stored or restored, before it asks or answers anybody."""
+        note, place, self._has_asked = self._facts.note, self._means.checkpoint, True
+        known = [*revocation.restored]
+        if self._folder and note and note.file:
+            known += glimpse(self._folder / note.file)[1]
+        if place and self._facts.call.listens and not isinstance(first, Wait):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_PATIENCE_S):
+                    saved, revoked = await threads.in_background(lambda: glimpse(place))
+                known += revoked
+                self._learn(storage=Storage(saved))
+                self._weigh()
+        self.credentials.revocations.adopt(known)
+
+    def _keep_callers(self, members: Sequence[str], answers: looking.Answers) -> None:
+        gone = () if members else answers.keys() - looking.groups_in(answers).keys()
+        self._learn(callers=tuple(each for each in self._facts.callers if each not in gone))
 
     async def _ask_all(self, action: Asking) -> tuple[list[str], looking.Answers]:
         """The vote that wins ends a wait at once."""
@@ -257,12 +315,14 @@ class Runner:
         await asyncio.sleep(action.pause_s)
         note, addresses = self._facts.carried or self._facts.note, [*self._config.neighbors]
         if not isinstance(action, Wait):
-            addresses[:0] = note.addresses if note else ()
+            addresses[:0] = note.addresses if note and not isinstance(action, Listen) else ()
+            addresses += self._facts.callers
         elif action.reads is not None and not isinstance(action, Claim):
             await self._look_at_storage(action.reads)
         async with threads.tasks() as begin:
+            # A founder's own list of revocations may be as old as its checkpoint.
             is_founding = isinstance(action, Look | Canvass) and action.is_last
-            exchange = begin(self._take_revocations(addresses)) if is_founding else None
+            exchange = begin(trust.exchange(addresses, self.credentials)) if is_founding else None
             members, answers = await looking.look(
                 addresses, self.credentials, self._ask, lambda x: rules.wants(self._now(), x)
             )
@@ -270,19 +330,15 @@ class Runner:
                 await exchange
         return members, answers
 
-    async def _take_revocations(self, addresses: Sequence[str]) -> None:
-        """A founder's own list may be as old as its checkpoint."""
-        await trust.exchange(addresses, self.credentials)
-        revocation.restored.update(self.credentials.revocations.entries)
-
     async def _ask(self, address: str) -> looking.Answer:
         """Also votes, if a founder answers that has this worker's vote."""
         doing = self._facts.doing
-        voter = None if isinstance(doing, Look | Canvass) else self._facts.voter
+        voter = None if isinstance(doing, Look | Listen | Canvass) else self._facts.voter
         question = wire.AskEmpty(None, voter.ballot if voter else None, isinstance(doing, Claim))
         if isinstance(doing, Canvass) and address in doing.offers_to and self._facts.offer:
             question = wire.AskEmpty(offers=replace(self._facts.offer, is_ready=doing.is_ready))
-            self._learn(offered_at_s=time.monotonic())
+            if doing.is_ready:
+                self._voters[address] = self._facts.offer
         patience_s = _PATIENCE_S if isinstance(doing, Wait) else None
         answer = await looking.ask(address, self.credentials, question, patience_s)
         if voter and isinstance(answer, wire.Empty | wire.Candidate):
@@ -294,10 +350,10 @@ class Runner:
 
     def _listen(self, port: contextlib.ExitStack) -> None:
         assert self._means.listen
-        listener = port.enter_context(self._means.listen(self._config))
+        listener = port.enter_context(self._means.listen(self._config, self.credentials))
         port.callback(listener.close)
-        if isinstance(self._facts.doing, Vote) and self._facts.note and self._facts.note.carries:
-            listener.handle(Service.TRANSFER, copies.decline_pull)
+        if reason := answering.refusal_of_pulls(self._facts):
+            listener.handle(Service.TRANSFER, functools.partial(copies.decline_pull, reason))
         listener.handle(Service.STATUS, self._serve)
         listener.start()
 
@@ -305,12 +361,14 @@ class Runner:
         async with asyncio.timeout(wire.PATIENCE_S):
             request, _ = await link.receive(wire.REQUESTS)
         if isinstance(request, wire.Share):
+            if request.address and link.peer.role is not Role.OBSERVER:
+                callers = dict.fromkeys((*self._facts.callers, request.address))
+                self._learn(callers=(*callers,)[-_MOST_CALLERS:])
             link.send(await trust.Revoker(self.credentials, tuple).answer(request, link.peer.name))
             return
         facts, asker = self._now(), link.peer.name
-        if isinstance(request, wire.AskCopy) and answering.gives_copy(facts, request):
-            assert self._folder and facts.note
-            await copies.serve(link, request, self._folder / facts.note.file)
+        if isinstance(request, wire.AskCopy) and (file := answering.file_to_give(facts, request)):
+            await copies.serve(link, request, file)
             return
         if isinstance(request, wire.AskEmpty) and (offer := request.offers):
             if answering.must_knock(facts, offer, asker) and not await self._knock(offer, asker):

@@ -146,10 +146,15 @@ class Voter:
 
     def _offered(self, offer: wire.Offer, asker: str, now_s: float) -> Voter:
         note, candidacy = self.note, offer.candidacy(asker)
+        if offer.withdraws and offer.run == note.run:
+            nominee = "" if self.nominee == candidacy else self.nominee
+            note = replace(note, voted_for="") if note.voted_for == candidacy else note
+            return dataclasses.replace(self, note=note, nominee=nominee)
         if not self.would_take(offer, asker, now_s):
             return self
         if offer.is_ready and not note.voted_for:
-            note = replace(note, voted_for=candidacy, addresses=(*note.addresses, offer.address))
+            addresses = tuple(dict.fromkeys((*note.addresses, offer.address)))
+            note = replace(note, voted_for=candidacy, addresses=addresses)
         return dataclasses.replace(self, note=note, nominee=candidacy, nominated_at_s=now_s)
 
     def _later(self, states: Iterable[wire.Saved], copied_at_s: float) -> list[wire.Saved]:

@@ -454,7 +454,14 @@ def found_now(
     terms = int(step), reduction, int(size), state_bytes
     name, held = engine.life.name, ancestry.founding_from(int(step), source, state)
     ancestor, descent = held.run if held else b"", calls.note_founding(config, name, start, held)
-    founding = events.Found(*terms, ancestor=ancestor, length=length_bytes, descent=descent)
+    founding = events.Found(
+        *terms,
+        ancestor=ancestor,
+        length=length_bytes,
+        descent=descent,
+        holders=start.holders,
+        holders_wait_s=config.founder_wait_s,
+    )
     engine.run(engine.life.found(founding))
     ancestry.forget(source, state)
     return Worker(engine, state)

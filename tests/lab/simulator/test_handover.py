@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from swarmfill.errors import HandedOver, SwarmfillError
 from swarmfill.group.events import Handover, Stage
@@ -11,6 +12,7 @@ from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
 from swarmfill.worker import effects
+from swarmfill.worker.life import Life
 from tests.lab.simulator.staging import GUARDED, flip, group, hosts, take_steps, view, watch
 
 JOBS = {"small": {}, "large": {"hash_s": 4.0}, "guarded": GUARDED, "striped": {"striped": True}}
@@ -116,6 +118,87 @@ def test_the_next_run_starts_without_latecomers(present, wait_s):
         world.kill(f"w{number}")
     world.run_until(lambda: view(world) and view(world).started, "it never starts")
     assert wait_s < world.timeline.now < wait_s + 2 and len(view(world).ranked) == present
+
+
+def carried(holders, seed=0, **job):
+    """Its two trainers keep nothing."""
+    world = group("aa", seed, **job)
+    for name in holders:
+        world.join(Host(name, stable=True), standby=True)
+    world.run_until(lambda: {*holders} <= view(world).members.keys(), "no holder is admitted")
+    take_steps(world, 6)
+    return world, Handover(("w0", "w1"), 2, 8, holders=tuple(holders))
+
+
+def order(world, terms, *names):
+    world.fault("operator", "asks for a handover")
+    for name in names:
+        world.workers[name].sidecar.submit(terms)
+
+
+def drain(world, terms):
+    for worker in world.live():
+        worker.life.drains = True
+    order(world, terms, "w0", "w1")
+    world.run_until(lambda: view(world).stage is Stage.DRAINING, "it never drains")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_run_ends_only_while_a_holder_is_left_to_keep_it(saved, seed):
+    chance = random.Random(seed)
+    world, terms = carried("p", seed, **chance.choice([{}, GUARDED]))
+    drain(world, terms)
+    world.timeline.run(1.2 * chance.random())
+    world.leave("p") if seed % 2 else world.kill("p")
+    world.timeline.run(20)
+    assert (view(world).stage, view(world).cancelled, saved) == (Stage.NONE, 1, {})
+    order(world, replace(terms, stage=Stage.DRAINED), "w0")  # It was on its way for long.
+    take_steps(world, 3)
+    assert view(world).stage is Stage.NONE
+    world.join(Host("q", stable=True), standby=True)
+    world.run_until(lambda: "q" in view(world).members, "no holder is admitted")
+    order(world, replace(terms, holders=("q",), attempt=1), "w0")
+    world.timeline.run(10)
+    assert_ended(world, saved)
+    assert "q" in saved and view(world).handover.holders == ("q",)
+
+
+def test_trainers_that_can_save_go_on_without_the_holders(saved):
+    world, terms = carried("p")
+    drain(world, replace(terms, trainers_keep=True))
+    world.leave("p")
+    world.timeline.run(10)
+    assert_ended(world, saved)
+    assert not view(world).handover.holders
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_holders_end_a_handover_whose_trainers_have_gone(saved, seed):
+    chance = random.Random(seed)
+    world, terms = carried("pqr", seed, **chance.choice([{}, GUARDED]))
+    world.run_until(lambda: {*view(world).voters} == {*"pqr"}, "the holders get no votes")
+    drain(world, replace(terms, drain_s=600))
+    for name in "w0", "w1":
+        world.timeline.run(chance.random())
+        world.kill(name, silent=chance.random() < 0.5)
+    world.timeline.run(30)
+    assert_ended(world, saved)
+    assert saved.keys() == {*"pqr"} and not view(world).handover.founders
+
+
+@pytest.mark.parametrize(("holders", "wait_s"), [("pq", 3), ("p", 20)])
+def test_the_next_run_waits_for_most_of_the_holders_but_not_for_ever(monkeypatch, holders, wait_s):
+    def found(life, terms, found=Life.found):
+        return found(life, replace(terms, holders=tuple("pqr"), holders_wait_s=20))
+
+    monkeypatch.setattr(Life, "found", found)
+    world = World(0, Job())
+    world.launch(hosts("a"))
+    world.timeline.run(3)
+    for name in holders:
+        world.join(Host(name, stable=True), ["w0"], standby=True)
+    world.run_until(lambda: view(world) and view(world).started, "it never starts")
+    assert wait_s < world.timeline.now < wait_s + 5
 
 
 def paused_through_the_end(saved):

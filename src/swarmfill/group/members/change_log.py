@@ -87,6 +87,8 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
         log.info("%s joined at step %d, from %s. %s", each.name, after.step, where, size)
     if record.handover and not before.handover:
         log.warning("An operator has asked for a handover, at step %d.", after.step)
+    if before.handover and not after.handover:
+        log.warning("The handover is cancelled, and the run goes on from step %d.", after.step)
     for dissent in record.dissents:
         log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):

@@ -585,7 +585,7 @@ class Node:
             logged = (
                 entry in view.dissents
                 if isinstance(entry, events.Dissent)
-                else view.stage >= entry.stage
+                else not view.awaits(entry)
             )
             if logged or run != context.run:
                 del self._motions[entry]

@@ -136,8 +136,10 @@ class Stalls:
             return Stalled(told.stalled, told.cause)
         waited_s = now - self._stepped_at - (0 if office else _STALL_S)
         if not view.started and waited_s > _OVERDUE_S:
-            count = f"{view.worker_count} of its {view.founding_size}"
-            return self._stopped("founding", f"the run has {count} founding members")
+            reason = f"the run has {view.worker_count} of its {view.founding_size} founding members"
+            if absent := [name for name in view.founding_holders if name not in view.members]:
+                reason += f". The holders {', '.join(absent)} have yet to join"
+            return self._stopped("founding", reason)
         if waited_s > self._overdue_s(replica):
             if context.stranded_at is not None:
                 return stranded(context)

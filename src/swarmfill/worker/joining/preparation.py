@@ -181,12 +181,11 @@ def close_all() -> None:
 
 
 @contextlib.contextmanager
-def own_port(config: Config) -> Iterator[listener.Listener]:
+def own_port(config: Config, credentials: Credentials) -> Iterator[listener.Listener]:
     """This worker's port, before it has a sidecar. One that was prepared has to give it up."""
     for each in _of(config):
         each.close()
     right_of_way.demand(config)
-    credentials = Credentials.load(config.credentials)
     with contextlib.closing(port.reserve(config.listen)) as sock:
         yield listener.Listener(listener.listen(sock, config.listen), credentials)
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import logging
+import os
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -40,16 +41,17 @@ def save(
     alive: Callable[[], None],
     waiting: Callable[[str], contextlib.AbstractContextManager[Callable[[], None]]],
     calls_found: bool,
+    tell: Callable[[str, str], object] = lambda *_: None,
 ) -> bool:
     """Every worker is about to exit, so this one stays for as long as its copy is not on disk.
 
-    False if it has no place for a copy.
+    False if it has no place for a copy. After each try, `tell` gets the file or else the trouble.
     """
     handover, folder = standing.handover, notes.folder_of(config, name)
     assert handover
     if folder is None:
         return False
-    terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
+    terms = handover.founder, handover.addresses, handover.size, handover.wait_s
     run = standing.run.hex()
     electors = [each for each in handover.electors if handover.size % 2 or each != terms[0]]
     electors = [*handover.holders] or electors
@@ -77,7 +79,9 @@ def save(
             notes.update(folder, run, functools.partial(replace, file=path.name))
         except (OSError, SwarmfillError) as error:
             log.error(_NOT_SAVED, error)
+            tell("", f"it cannot save, and keeps trying: {error}")
             return None
+        tell(os.fsencode(path).decode(errors="backslashreplace"), "")
         return path
 
     with waiting(_NOTICED) as note_piece:

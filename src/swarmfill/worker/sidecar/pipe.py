@@ -69,6 +69,16 @@ class Saved(events.Event, frozen=True):
     at_s: float
 
 
+class Kept(events.Event, frozen=True):
+    """What has become of this worker's copy, now that the run has ended for a handover."""
+
+    file: str = ""
+    """In its handover folder."""
+    trouble: str = ""
+    is_rescued: bool = False
+    """It has no such folder, and has written a rescue file."""
+
+
 class Leaving(events.Event, frozen=True):
     """The program has been told to stop, or else has outlived that notice."""
 
@@ -163,6 +173,7 @@ ToSidecar = (
     | Called
     | Figures
     | Saved
+    | Kept
     | Leaving
     | Trainers
     | AskAddresses

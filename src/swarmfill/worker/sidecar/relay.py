@@ -61,6 +61,7 @@ class Relay:
         if not start.is_early:
             self._called.set()
         self._parting: asyncio.Queue[events.Lingering | events.Left] = asyncio.Queue()
+        self._kept: asyncio.Future[pipe.Kept] = asyncio.get_running_loop().create_future()
         self._listener = Listener(listening, credentials)
         self._group = GroupService(
             self._listener,
@@ -119,6 +120,7 @@ class Relay:
             lambda: (self._figures, self._trainers, self._is_leaving, self._has_trained),
             self._noticed,
             self._called,
+            self._kept,
         )
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
@@ -157,6 +159,7 @@ class Relay:
         | pipe.Called
         | pipe.Figures
         | pipe.Saved
+        | pipe.Kept
         | pipe.Leaving
         | pipe.Trainers
         | pipe.Fingerprints
@@ -176,6 +179,9 @@ class Relay:
                 self._called.set()
             case pipe.Saved(at_s=at_s):
                 self._figures.values["saved_at_s"] = at_s
+            case pipe.Kept():
+                if not self._kept.done():
+                    self._kept.set_result(message)
             case pipe.Leaving(is_leaving=is_leaving):
                 self._is_leaving = is_leaving
             case events.Admit() if self._has_successor():

@@ -12,7 +12,8 @@ from swarmfill.group.events import Notice
 from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.ops import handover
+from swarmfill.net.roles import Role
+from swarmfill.ops import handover, observing, wire
 from swarmfill.ops.admin import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
@@ -27,6 +28,7 @@ async def run(
     told: Callable[[], tuple[pipe.Figures, pipe.Trainers, bool, bool]],
     tell: Callable[[Notice], None],
     called: asyncio.Event,
+    kept: asyncio.Future[pipe.Kept],
 ) -> None:
     def trainer() -> OfTrainer:
         own, others, is_leaving, has_trained = told()
@@ -36,15 +38,23 @@ async def run(
         of_own = own.values | step, own.meters, own.join
         return OfTrainer(*of_own, *of_group, is_leaving, has_trained)
 
+    async def copy() -> wire.Kept:
+        await asyncio.wait([kept])  # An asker that hangs up must not cancel it.
+        said = kept.result()
+        return wire.Kept(said.file, said.trouble, said.is_rescued)
+
     donor = Donor(state_reader, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then
     config = Config(**start.config)
-    admin = Admin(listener, credentials, config, group, donor, trainer, start.unit, start.address)
+    own = trainer, start.unit, start.address, copy
+    admin = Admin(listener, credentials, config, group, donor, *own)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())
         listener.start()
         await called.wait()
         tasks.create_task(handover.keep_note(config, credentials.name, group))
-        if config.handover_folder is not None:
+        if credentials.role is Role.OBSERVER:
+            tasks.create_task(observing.watch(config.neighbors, credentials, group.status, tell))
+        elif config.handover_folder is not None:
             tasks.create_task(handover.watch_for_missed_end(config, credentials, group, tell))
