@@ -36,8 +36,8 @@ A first trial forgot that missed moves are taken in. Old work in full then raise
 **On real processes,** five workers in three regions ran rounds of four syncs, while routes dropped large packets. With the old rule, one worker was left out for 19 rounds, and 102 samples never reached every part.
 Without it, three were left out for 19 to 24 rounds, and all 2,002 samples that were checked arrived. Each is of one run.
 
-**What is still lost.** A worker that must pull the state again starts like a joiner, so without a sampler it loses its unsent work as a dead one does. A link at a quarter of the needed rate did that in the same set-up, and cost 24 samples.
+**A pull** [lost such work too](pull-drops-unsent-work.md). A link at a quarter of the needed rate caused one in the same set-up, and cost 24 samples.
 
-**A handover** waited 5 s for a member that missed the sums, and a rest may last 76 s. So each rest now ends when a drain begins. A member that is late again in the drain still loses its unsent work, unless a sampler deals it again.
+**A handover** waited 5 s for a member that missed the sums, and a rest may last 76 s. So each rest now ends when a drain begins. A member that is late again in the drain is [waited for](drain-drops-a-late-workers-steps.md).
 
 **Tests.** `tests/outer/test_books.py::test_work_counts_however_long_the_syncs_have_gone_without_it` and the next, and `tests/lab/simulator/test_deadlines.py::test_a_rest_does_not_outlast_the_drain_of_a_handover`

@@ -176,9 +176,9 @@ class Player:
         for part in range(len(self.outer.ranges)):
             self._reset(part)
 
-    def _take_load(self):
+    def _take_load(self, keeps_work):
         outdated, self.is_outdated = self.is_outdated, False
-        if outdated:
+        if outdated and not keeps_work:
             self._restart()
         return outdated
 
@@ -211,12 +211,13 @@ class Player:
         self.box.applied(self.outcome)
         self.outcome = None
 
-    def reload(self):
+    def reload(self, is_sound=True):
         """It can do so only while the trainer `waits`."""
-        self.box.forget()
+        self.box.forget(lambda offers: is_sound and self.outer.set_aside(offers))
         self.outer.load(self.group.state.saved())
         self.applied, self.given, self.outcome = self.group.step, None, None
-        self.is_outdated, self.trained = True, 0
+        self.is_outdated = True
+        self.trained *= is_sound and not self.outer.sampler
         self.box.reloaded()
 
 

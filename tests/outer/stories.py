@@ -171,7 +171,8 @@ class Story(Group):
         elif fate.must_reload:
             if not player.waits:
                 return False
-            player.reload()
+            fate.may_drop |= player.outer.memory.holds(player.name, player.life)
+            player.reload(is_sound=self.deals or dice.random() < 0.8)
             fate.must_reload = False
             self.seen["reloads"] += 1
         elif not player.given and (box.steps_left(self.room) <= 0 or dice.random() < 0.25):
@@ -266,6 +267,7 @@ class Story(Group):
             self.going, self.dying = {}, []
             for other, fate in self.fates.items():
                 fate.must_reload = other is not player
+                other.trained *= other is player  # What the others had sent since is given up.
 
     def restore_last(self, _=None):
         self._restore(self.saved)

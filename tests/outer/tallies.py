@@ -77,6 +77,14 @@ class Tallied(OuterState):
         self._totals = totals
         return self.apply(update)
 
+    def set_aside(self, offers):
+        self._offers = {}
+        for offer in offers:
+            offer.shift = -offer.moved
+        for part, place in enumerate(self.ranges):
+            self.missed.setdefault(part, self.weights[place].copy())
+        return True
+
     def _step(self, part, step, sync):
         weights, offer = self.weights[self.ranges[part]], self._offers.pop(sync.number, None)
         counted = self.trainer in sync.counted

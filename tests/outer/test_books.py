@@ -215,3 +215,45 @@ def test_a_rare_sample_counts_although_its_batch_has_failed_once(names):
     group.step_size = lambda _, batch: next(sizes, WILD) if (0, 50) in batch else 1
     run_to_the_end(group)
     assert not group.lacking(1)
+
+
+@pytest.mark.parametrize("has_counted", [False, True])
+def test_a_pull_without_a_sampler_costs_no_work_and_counts_none_twice(has_counted):
+    """The worker never hears of the step that had its last offer. `decide` checks for doubles."""
+    group = Lockstep(None, "ab", parts=3, stride=2)
+    for _ in range(4):
+        group.sync()
+    pulling = group.players.pop("b")
+    while not pulling.waits:
+        next(pulling.trainer)
+    pulling.give()
+    group.players["a"].give()
+    assert ("b" in group.decide([group.players["a"], *[pulling] * has_counted]).contributors) is (
+        has_counted
+    )
+    group.players["a"].apply()
+    group.players["a"].pass_on()
+    for _ in range(5):
+        group.sync()
+    trained = pulling.trained
+    assert trained & ~group.in_every_weight()
+    pulling.reload()
+    group.players["b"] = pulling
+    for _ in range(3 * 3):
+        group.sync()
+    assert not trained & ~group.in_every_weight()
+
+
+@pytest.mark.parametrize("sampler", [None, Sampler(1000, 1)], ids=["no sampler", "sampler"])
+def test_a_drain_gives_up_on_an_absent_worker_only_if_its_batches_are_dealt_again(sampler):
+    group = Lockstep(sampler, "abc")
+    for _ in range(6):
+        group.sync()
+    group.drains, late = group.step, group.players["c"]
+    for _ in range(60):
+        group.now += 1
+        group.sync(absent="c")
+    assert group.is_drained == bool(sampler)
+    while not group.is_drained:
+        group.sync()
+    assert sampler or not late.trained & ~group.in_every_weight()

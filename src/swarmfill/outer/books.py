@@ -25,7 +25,7 @@ from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.state import OuterState
 
 _ABSENT_S = 5.0
-"""How long a drain waits for a member that misses the sums."""
+"""How long a drain waits for a member that misses the sums, in a run with a sampler."""
 
 
 class Model(NamedTuple, Generic[T]):
@@ -37,8 +37,9 @@ class Model(NamedTuple, Generic[T]):
     """Takes in those syncs. See `News.shifts`."""
     restart: Callable[[], None]
     """Takes the group's weights."""
-    take_load: Callable[[], bool]
-    """Does that if the group's state has been loaded anew, and says whether it has."""
+    take_load: Callable[[bool], bool]
+    """Says whether the group's state has been loaded anew. If so it takes that in, and restarts
+    unless it is told that the live weights keep their work."""
     reset_optimizer: Callable[[], None]
     reset_if_spoiled: Callable[[], object]
     is_ruined: Callable[[bool], bool]
@@ -176,7 +177,10 @@ class Books(Generic[T]):
         if news.reloaded:
             self._drains_from = math.inf
             self.finished &= bool(self._outer.dealer and self._outer.dealer.is_done)
-        if self._model.take_load():
+        if news.keeps_work:
+            self._take_syncs(news)
+            self._model.take_load(True)
+        elif self._model.take_load(False):
             self.unsent = [Work()] * schedule.parts
         else:
             self._take_syncs(news)
@@ -202,7 +206,8 @@ class Books(Generic[T]):
     def is_drained(self, now: float, size: int) -> bool:
         """Whether a group of that size, in a handover, has all that anybody has trained.
 
-        A busy trainer's unsent work is waited for, unless a sampler will deal it again.
+        The unsent work of a busy or absent trainer is waited for, unless a sampler will deal it
+        again.
         """
         dealt = self._outer.dealer is not None
         working = [h for h in self.headers.values() if not h.hung or (h.pending and not dealt)]
@@ -212,7 +217,7 @@ class Books(Generic[T]):
             return False
         self._drained_at = min(self._drained_at, now)
         has_all = self._has_heard_all and len(self.headers) >= size
-        return has_all or now > self._drained_at + _ABSENT_S
+        return has_all or (dealt and now > self._drained_at + _ABSENT_S)
 
     def _take_syncs(self, news: News[T]) -> None:
         for part, work in news.unsent.items():

@@ -7,15 +7,15 @@ together with its lease, so that its batch is dealt again.
 from __future__ import annotations
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Generic
+from typing import Generic, NamedTuple
 
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
 from swarmfill.outer.header import Entry, Header
-from swarmfill.outer.offers import Offers, Staged, T, Work
+from swarmfill.outer.offers import Offer, Offers, Staged, T, Work
 from swarmfill.outer.outcome import Outcome, Sync
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
@@ -36,6 +36,8 @@ class News(Generic[T]):
     loss: float = math.nan
     """Of the last sync that had one. Those after the data's end carry only earlier steps."""
     reloaded: bool = False
+    keeps_work: bool = False
+    """The reload is like a missed sync of every part. Otherwise the live weights start again."""
     held: bool = False
     """This worker's offer was too large, so the trainer must drop all that it has yet to send."""
     renew: bool = False
@@ -44,6 +46,14 @@ class News(Generic[T]):
     """The sampler has nothing left, and all that was trained has been sent."""
     lease: Lease | None = None
     """The lease as of this news. A later one may come with the order to drop its first steps."""
+
+
+class _Aside(NamedTuple, Generic[T]):
+    """What the trainer had yet to collect, and to hear of, when a reload began."""
+
+    shifts: dict[int, T | None]
+    unsent: dict[int, Work]
+    staged: dict[int, Staged[T]]
 
 
 class Outbox(Generic[T]):
@@ -70,6 +80,10 @@ class Outbox(Generic[T]):
         self._outsized = False
         """This worker's offer was held back as too large, and the trainer has yet to restart."""
         self._lagging: tuple[str, ...] = ()
+        self._given: Collection[int] = ()
+        """The syncs of its last step. Only offers for those can have counted without its news."""
+        self._is_reloading = False
+        self._aside: _Aside[T] | None = None
         self._take_hand()
         self.give_up_lease()  # One that it has already is from an earlier life.
 
@@ -106,7 +120,7 @@ class Outbox(Generic[T]):
 
     def collect(self) -> News[T]:
         news, self.news = self.news, News(self.news.syncs)
-        news.lease = self.lease
+        news.lease, self._aside = self.lease, None  # In a reload, that no longer fits the model.
         if news.unsent:  # The trainer will not say so before its next commit.
             self.header = self.header._replace(pending=True)
         return news
@@ -161,6 +175,7 @@ class Outbox(Generic[T]):
             lead=self._schedule.lead,
         )
         sends, syncs = sends and self.is_leased, range(self.news.syncs, self.news.syncs + count)
+        self._given = syncs
         return header, {sync: self.staged.get(sync) if sends else None for sync in syncs}
 
     def with_offers(
@@ -228,12 +243,27 @@ class Outbox(Generic[T]):
         self._take_hand()
         news.finished |= outcome.finished
 
-    def forget(self) -> None:
-        """The state is about to be replaced, so nothing that the trainer has prepared fits it."""
+    def forget(self, set_aside: Callable[[Sequence[Offer[T]]], bool]) -> None:
+        """The state is about to be replaced, so nothing that the trainer has prepared fits it.
+
+        Without a sampler nobody else has its batches, so it keeps its work if `set_aside` can
+        keep the old weights. That also gives each offer the shift that takes it out of the model.
+        """
+        news = self.news
+        if not self._is_reloading:  # A later load finds the state half written.
+            given = (self.staged.get(sync) for sync in self._given)
+            offers = [each.offer for each in given if each and each.offer and not each.spoiled]
+            is_dropped = self._outsized or self._is_held or news.reloaded > news.keeps_work
+            if not (self.lease or is_dropped) and set_aside(offers):
+                self._aside = _Aside({**news.shifts}, {**news.unsent}, {**self.staged})
+        self._is_reloading, news.keeps_work = True, False
         self.staged.clear()
-        self.header = Header()
+        self.header = Header(pending=bool(self._aside))
 
     def reloaded(self) -> None:
+        aside, self._aside, self._is_reloading = self._aside, None, False
+        if aside and not (self._outsized or self._is_held):
+            self._take_up(aside)
         self.news.syncs, self.news.reloaded, self.news.finished = self._outer.syncs, True, False
         self.position = self._schedule.step_after(self.news.syncs)
         self._take_hand()
@@ -257,6 +287,20 @@ class Outbox(Generic[T]):
             self.news.shifts[part] = None
         elif staged:
             self.news.unsent[part] = staged.work
+
+    def _take_up(self, aside: _Aside[T]) -> None:
+        """As `_pass_on`, for the syncs that the reload has passed over."""
+        news = self.news
+        news.keeps_work, news.shifts, news.unsent = True, aside.shifts, aside.unsent
+        for sync, staged in aside.staged.items():
+            part = self._schedule.part(sync)
+            if sync in self._given and self._outer.counted.has(self._name, sync):
+                offer = None if staged.clipped_to else staged.offer
+                news.shifts[part] = offer.shift if offer else None
+            elif staged.spoiled:
+                news.shifts[part] = None
+            else:
+                news.unsent[part] = staged.work
 
     def _take_hand(self) -> None:
         if dealer := self._outer.dealer:

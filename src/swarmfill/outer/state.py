@@ -16,6 +16,7 @@ import numpy as np
 from swarmfill.data.lending import staying
 from swarmfill.errors import ProtocolError
 from swarmfill.outer import buffers, last_word, stillness
+from swarmfill.outer.counted import Counted
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.judging import judge
@@ -77,6 +78,7 @@ class OuterState:
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
         """What the screenings on the offers' sizes go by."""
+        self.counted = Counted()
         self.padding: list[list[slice]] = [[] for _ in lengths]
         """Each part's pieces of the embeddings' rows for padding, in the founder's model."""
         self.lock = threading.RLock()
@@ -134,6 +136,8 @@ class OuterState:
                         self._step(part, self._step_of(sync, total, update.size), sync)
                 if self.buffers:
                     self._step_buffers(sync, total)
+                if not self.dealer:
+                    self.counted.note(sync.number, sync.counted)
             self.syncs += 1
             self.tokens += math.fsum(each.tokens for each in sync.counted.values()) / len(
                 self.names
@@ -152,7 +156,8 @@ class OuterState:
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
         own["trained_to"], own["tokens"] = self.trained_to, self.tokens
         rare = {"shift": self.shift, "stopped_at": self.stopped_at, "idle_steps": self.idle_steps}
-        return own | {name: value for name, value in rare.items() if value} | self.buffers
+        given = rare | {"counted": self.counted.stored()}
+        return own | {name: value for name, value in given.items() if value} | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
@@ -165,6 +170,7 @@ class OuterState:
         )
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
+        self.counted = Counted(state_dict.get("counted", b""))
         self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}
         if named := buffers.count(self.buffers):
             self.carry_buffers(named)

@@ -19,6 +19,7 @@ from swarmfill.config import Config, require_whole
 from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
+from swarmfill.outer.dropouts import Dropouts
 from swarmfill.outer.progress import Progress, Timing
 from swarmfill.outer.recipe import Recipe
 from swarmfill.outer.screening import Memory
@@ -41,7 +42,7 @@ from swarmfill.torch.state.restoring import OWN, values_of
 from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
-from swarmfill.updates.results import Commit
+from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
 from swarmfill.worker.joining.moving import Adopt
 
@@ -149,6 +150,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._peer: api.Worker | api.Standby | None = None
         self._progress, self._wrappers = Progress(), WrapperWatch()
         self._joining = self._outdated = self._finished = False
+        self._dropouts = Dropouts()
         self._step = 0
         self._share = 0, 1
         self._retry_backoffs = self._skipped = 0
@@ -206,7 +208,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._joining = False
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
-        self._peer, self._progress = None, Progress()
+        self._peer, self._progress, self._dropouts = None, Progress(), Dropouts()
         self.state.entering_with = None if how is api.found_now else self._read_recipe()
         try:
             peer = super()._enter(how, config, **options)
@@ -214,6 +216,11 @@ class LocalTraining(Scheme, Generic[S]):
             self.state.entering_with = None
         self._peer = cast(api.Worker | api.Standby, peer)
         return peer
+
+    def _apply_any(self, update: Update) -> object:
+        if self._sync_thread and not self.sampler:
+            self._dropouts.hear(update, bool(self._core.controls.handover))
+        return super()._apply_any(update)
 
     def _tell_progress(
         self, step: int, trained: bool, timings: Mapping[str, Timing], held: Collection[str]
@@ -369,8 +376,9 @@ class LocalTraining(Scheme, Generic[S]):
         while core.controls.handover:
             assert self._sync_thread
             self._sync_thread.await_repair()
+            awaited = self._dropouts.names  # One that returns is heard only in a later step.
             last, is_drained = self._drain_step(self._sync_thread)
-            if is_drained and not has_said:
+            if is_drained and not (has_said or awaited or self._dropouts.names):
                 has_said = True
                 core.controls.say_drained()
         return last
@@ -441,10 +449,11 @@ class LocalTraining(Scheme, Generic[S]):
         if not (self._sync_thread or self._joining):
             self._take_load()
 
-    def _take_load(self) -> None:
+    def _take_load(self, keeps_work: bool = False) -> None:
+        """With `keeps_work`, the model has already been moved as far as the group's weights."""
         self._outdated, self.state.in_step = False, True
         self._averaged.frozen.hand_out()
-        self._restart()
+        self._averaged.restart() if keeps_work else self._restart()
         self._inner.load(self._scheduled(self._group_steps()), self.state.schedules)
         self.state.schedules = self._inner.shared_schedules()
         if self._after_load:

@@ -544,9 +544,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if self.sampler and self._course.made_for:
             self._length = length.expected(self.sampler.state)
 
-    def _take_load(self) -> None:
+    def _take_load(self, keeps_work: bool = False) -> None:
         self._recount()
-        super()._take_load()
+        super()._take_load(keeps_work)
 
     def _place(self, step: int) -> Place:
         samples, first = self._reported
@@ -583,9 +583,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.meet()
         return copy, self._averaged.offer(self._synced.windows.at(sync), sync)
 
-    def _take_any_load(self) -> bool:
+    def _take_any_load(self, keeps_work: bool) -> bool:
         if was_outdated := self._outdated:
-            self._take_load()
+            self._take_load(keeps_work)
         return was_outdated
 
     def _take_syncs(self, shifts: Mapping[int, torch.Tensor | None], syncs: range) -> None:

@@ -253,6 +253,35 @@ class Synced(OuterState):
         rows = rows.cpu()
         return rows.numpy(), float(scales(rows).double().norm())
 
+    def set_aside(self, offers: Sequence[Offer[torch.Tensor]]) -> bool:
+        """Makes the load that follows a missed sync of every part, if the parts are sound.
+
+        Each offer gets the shift that it would have had from a sync that moves nothing.
+        """
+        parts = range(len(self.names))
+        with self.lock:
+            if self.is_untrained or self.seals.damaged or not all(map(self.check, parts)):
+                return False
+            self._offers = {}
+            for offer in offers:
+                offer.shift = self._undoing(offer)
+            self.missed |= {part: self._on_host(part) for part in parts if part not in self.missed}
+            devices.finish(self._devices)
+        return True
+
+    def _undoing(self, offer: Offer[torch.Tensor]) -> torch.Tensor:
+        part = self.part(offer.sync)
+        if offer.base is not None:
+            return rule.shift(self.weights(part), offer.base)
+        shift, spare = self._take_spare(part), shortage.patiently(self.arrays[part].copy)
+        still = Step(bytes(self.offer_bytes), self.bits, weight=1, rate=0, momentum=0, turn=0)
+        self._passes.step(spare, still, self._own(part, offer, shift))
+        return shift
+
+    def _own(self, part: int, offer: Offer[torch.Tensor], shift: torch.Tensor) -> Own:
+        still = stillness.still_in_all(self.padding[part], [offer.still])
+        return Own(offer.rows, still, shift.numpy(), self._epsilons(part).numpy())
+
     def _step(self, part: int, step: Step, sync: Sync) -> None:
         """A trainer that keeps its work through a sync must know how far that moved the part."""
         counted, made = self.trainer in sync.counted, self._offers.pop(sync.number, None)
@@ -266,9 +295,7 @@ class Synced(OuterState):
             sound = self._step_on_device(part, step, offer)
         elif offer:
             shift = self._take_spare(part)
-            still = stillness.still_in_all(self.padding[part], [offer.still])
-            own = Own(offer.rows, still, shift.numpy(), self._epsilons(part).numpy())
-            sound = self._step_array(part, step, own)
+            sound = self._step_array(part, step, self._own(part, offer, shift))
         else:
             sound = self._step_array(part, step, None)
         if before is not None and shift is not None:

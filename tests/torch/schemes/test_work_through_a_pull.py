@@ -1,0 +1,61 @@
+"""Without a sampler, a sound worker that must pull the state again keeps what it has not sent."""
+
+import pytest
+import torch
+
+from swarmfill.group import events
+from swarmfill.torch import StreamingDiLoCo
+
+STEPS, PARTS = 12, 4
+
+
+def build(precision):
+    model = torch.nn.ParameterList([torch.zeros(PARTS, 256)])
+    options = {"inner_steps": 8, "parts": PARTS, "overlap": 1, "precision": precision}
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    return model, StreamingDiLoCo(model, optimizer, outer_momentum=0, **options)
+
+
+def lose_the_news(worker, source, of_its_offer):
+    """From one step on, as a link does that is too slow. Gives that step, once it has come."""
+    engine, lost = worker.core._engine, []
+    receive = engine.sidecar.receive
+
+    def lossy(timeout_s):
+        news = receive(timeout_s)
+        for at, each in enumerate(() if lost else news):
+            if isinstance(each, events.Stepped) and worker.step >= STEPS // 2 and each.used:
+                lost.append(each.step)
+                behind = events.Behind("its updates are gone", engine.life.run, (source,))
+                return [*news[: at + (not of_its_offer)], behind]
+        return news
+
+    engine.sidecar.receive = lossy
+    return lost
+
+
+@pytest.mark.parametrize("precision", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("of_its_offer", [False, True], ids=["heard", "unheard"])
+def test_each_of_its_steps_reaches_each_weight_once(configs, of_its_offer, precision):
+    """The founder takes no step, so the group's weights are the sum of the other's."""
+    (_, founder), (model, replica) = build(precision), build(precision)
+    with founder.found(configs[0]) as donor, replica.join(configs[1]) as worker:
+
+        def step(size):
+            (-size * model[0].sum()).backward()
+            return worker.commit()
+
+        while worker.name not in step(0.0).contributors:
+            pass
+        lost = lose_the_news(worker, donor.address, of_its_offer)
+        commits = [step(1.0) for _ in range(STEPS)]
+        steps = STEPS
+        while not any(each.reloaded for each in commits):
+            commits.append(step(1.0))
+            steps += 1
+        counted = 0
+        while counted < 3 * PARTS:
+            counted += worker.name in step(0.0).contributors
+        assert lost and worker.statistics().reloads == 1
+        (synced,) = replica.synced().values()
+    assert torch.allclose(synced, torch.full_like(synced, steps), atol=0.3)
