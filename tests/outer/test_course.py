@@ -65,3 +65,12 @@ def test_by_samples_only_a_schedule_that_is_too_short_is_late():
     place = Place(0, 0, 0, 10, 40_000)
     assert [Course(40, end, 0).late_share(place) for end in (1000, 500, None)] == [0, 0.5, 0]
     assert not Course(40, 500, 0).late_share(place._replace(total=None))
+
+
+@pytest.mark.parametrize("total", [2000, 4000, 12_000])
+def test_a_schedule_that_was_made_for_another_length_is_stretched_to_the_runs(total):
+    course = Course(40, 100, 10)
+    course.made_for = 4000
+    places = [Place(7, samples, 0, 40, total) for samples in (0, total // 2, total)]
+    assert list(map(course.scheduled, places)) == [0, 50, 99]
+    assert not course.late_share(places[0])

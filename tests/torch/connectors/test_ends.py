@@ -64,3 +64,29 @@ def test_a_schedule_free_optimizers_last_evaluation_leaves_the_groups_weights(la
 def test_workers_that_leave_the_saves_to_holders_write_nothing(lab):
     (first, _), (second, _) = ends(lab, swarm_options={"saves": False}, save_steps=2)
     assert first == second and not list(Path().glob("checkpoint*"))
+
+
+def late(config):
+    """The second worker's last call returns only when the first has left."""
+
+    def batches(*arguments, **options):
+        yield from Swarm.batches(swarm, *arguments, **options)
+        if config.neighbors:
+            hear("a has left")
+            while swarm.worker.core.rank:
+                time.sleep(0.02)
+            swarm.worker.commit()
+
+    swarm = Swarm(2, "checkpoint", config=config, founders=2, inner_steps=2, saves=False)
+    swarm.batches = batches
+    HuggingFace(swarm, 4, 64).trainer.train()
+    tell(f"{config.credentials.name} has left")
+    return swarm.writes
+
+
+def test_only_one_worker_writes_the_tools_files_although_another_ends_as_rank_0(lab):
+    Path("found").write_text("new")
+    founder = lab.start(1, late, lab.config("a"))
+    while Path("found").exists():
+        time.sleep(0.02)
+    assert lab.run(1, late, lab.config("b", "a")) + lab.results(founder) == [False, True]

@@ -69,9 +69,9 @@ def _data(kind, length, on_read):
 
 
 class Titan:
-    """`logs` has the step, the loss, the norm and the rate, and `evaluations` the steps."""
+    """`logs` has the step, the loss, the norm and the rate, and `validations` the first two."""
 
-    def __init__(self, swarm, steps, length, on_read=id, evaluate_every=0, **layout):
+    def __init__(self, swarm, steps, length, on_read=id, evaluate_every=0, change=id, **layout):
         import titan_job
         import torchtitan.trainer
 
@@ -82,10 +82,11 @@ class Titan:
         config.debug.seed, config.metrics.log_freq, config.training.max_norm = 0, 1, 0.8
         config.training.mixed_precision_param = "float32"
         config.dump_folder = f"titan-{os.getpid() if not swarm else 'out'}"
-        config.checkpoint.enable, self.logs, self.evaluations = bool(swarm), [], []
+        config.checkpoint.enable, self.logs, self.validations = bool(swarm), [], []
         if evaluate_every:
             config.validator.enable, config.validator.freq = True, evaluate_every
             config.validator.steps, config.validator.dataloader = 1, _in_order(Samples(BATCH))
+        change(config)
         if swarm:
             self.trainer = titan.Trainer(config, data, swarm)
         else:
@@ -95,12 +96,19 @@ class Titan:
         metrics.log = lambda step, loss, _, norm, extra_metrics: self.logs.append(
             (step, loss, norm, extra_metrics["lr/AdamW"])
         )
-        metrics.log_validation = lambda loss, step: self.evaluations.append(step)
+        metrics.log_validation = lambda loss, step: self.validations.append((step, loss))
         torchtitan.trainer.time = SimpleNamespace(sleep=id, perf_counter=time.perf_counter)
+
+    @property
+    def evaluations(self):
+        return [step for step, _ in self.validations]
 
 
 def _in_order(data):
-    """The configuration of a loader that gives each rank the samples that a swarm would."""
+    """The configuration of a loader that gives each rank the samples that a swarm would.
+
+    It fills a short batch up with ignored labels, where torchtitan would drop it.
+    """
     from torchtitan.components.dataloader import BaseDataLoader
 
     class Loader(BaseDataLoader):
@@ -109,13 +117,20 @@ def _in_order(data):
             infinite: bool = False
 
         def __init__(self, config, dp_world_size, dp_rank, local_batch_size, **_):
-            rows = data._rows.view(-1, dp_world_size, BATCH // dp_world_size, 33)[:, dp_rank]
-            self._batches = rows.reshape(-1, local_batch_size, 33)
+            self._ranks, self._rank, self._size = dp_world_size, dp_rank, local_batch_size
 
         def __iter__(self):
-            for each in self._batches:
-                positions = torch.arange(32).repeat(len(each), 1)
-                yield {"input": each[:, :-1].clone(), "positions": positions}, each[:, 1:].clone()
+            for batch in data._rows.split(BATCH):
+                first, stop = (len(batch) * (self._rank + at) // self._ranks for at in (0, 1))
+                own, lacks = batch[first:stop], BATCH // self._ranks - (stop - first)
+                rows = torch.cat([own, batch[first].expand(lacks, -1)])
+                labels = rows[:, 1:].clone()
+                labels[len(own) :] = -100
+                for tokens, due in zip(
+                    rows.split(self._size), labels.split(self._size), strict=True
+                ):
+                    positions = torch.arange(32).repeat(len(tokens), 1)
+                    yield {"input": tokens[:, :-1].clone(), "positions": positions}, due
 
         state_dict, load_state_dict = dict, id
 
@@ -164,8 +179,11 @@ class HuggingFace:
         return [(x["step"], x["loss"], x["grad_norm"], x["learning_rate"]) for x in found]
 
     @property
-    def evaluations(self):
-        return [each["step"] for each in self.trainer.state.log_history if "eval_loss" in each]
+    def validations(self):
+        found = (each for each in self.trainer.state.log_history if "eval_loss" in each)
+        return [(each["step"], each["eval_loss"]) for each in found]
+
+    evaluations = Titan.evaluations
 
 
 def _allow_fsdp():

@@ -1,0 +1,166 @@
+"""A run has the samples that its settings name, and its schedule ends with them."""
+
+import collections
+import contextlib
+import functools
+import logging.handlers
+import math
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from swarmfill import Sampler, Source
+from swarmfill.data.length import expected
+from swarmfill.errors import ConfigError
+from swarmfill.torch.connectors import Swarm
+from tests.data.updates import restored, update
+from tests.torch.connectors.tools import BATCH, JOBS, TOOLS, HuggingFace, Labelled, Samples
+from tests.torch.nodes import KILLED, die, hear, tell
+
+RATE = 5e-3
+
+
+def life(config, sources, stop_at=None, tool="transformers", steps=-1, **options):
+    """Gives how often it read each sample, its rates, and its warnings about the length."""
+
+    def note(name, index):
+        read[name, index] += 1
+        if read.total() == stop_at:
+            signal.raise_signal(signal.SIGTERM)
+
+    logging.getLogger("swarmfill.torch.connectors").addHandler(
+        warned := logging.handlers.BufferingHandler(100)
+    )
+    warned.setLevel(logging.WARNING)
+    swarm = Swarm(1, "checkpoint", config=config, sources=sources, inner_steps=2)
+    kind, read = Samples if tool == "titan" else Labelled, collections.Counter()
+    kept = {name: each for name, each in sources.items() if each}
+    data = {name: kind(each.length, functools.partial(note, name)) for name, each in kept.items()}
+    job = JOBS[tool](swarm, steps, data, **options)
+    read.clear()
+    with pytest.raises(SystemExit) if stop_at else contextlib.nullcontext():
+        job.trainer.train()
+    return read, [each[3] for each in job.logs], [each.getMessage() for each in warned.buffer]
+
+
+def run(lab, order, *arguments, **options):
+    Path("found").write_text(order)
+    return lab.run(1, functools.partial(life, **options), lab.config("a"), *arguments)[0]
+
+
+def each_sample(name, length, times=1):
+    return collections.Counter({(name, index): times for index in range(length)})
+
+
+def test_epochs_are_the_default_for_each_source_and_the_rate_decays_with_all_of_them(lab):
+    sources = {"web": Source(45, weight=0.6), "wiki": Source(6, weight=0.4, epochs=5)}
+    read, rates, warnings = run(lab, "new", sources, num_train_epochs=2)
+    assert read == each_sample("web", 45, 2) + each_sample("wiki", 6, 5) and not warnings
+    assert max(rates) == RATE and rates[-1] == pytest.approx(RATE / 13)
+
+
+@pytest.mark.parametrize(
+    "change", [{"wiki": None}, {"code": Source(80)}, {"wiki": None, "code": Source(16)}], ids=str
+)
+def test_after_other_sources_the_rest_is_used_once_and_the_rate_decays_with_it(lab, change):
+    sources = {"web": Source(120), "wiki": Source(120)}
+    before, *_ = run(lab, "new", sources, 16 * BATCH, num_train_epochs=1)
+    after, rates, warnings = run(lab, "", sources | change, num_train_epochs=1)
+    for name, source in (sources | change).items():
+        assert not source or each_sample(name, source.length) <= before + after
+    assert (before & after).total() <= 2 * BATCH and not warnings  # Those had yet to sync.
+    assert rates == sorted(rates, reverse=True) and rates[0] > RATE / 5 and rates[-1] < RATE / 10
+
+
+@pytest.mark.parametrize("tool", TOOLS)
+def test_sources_that_cannot_fill_the_steps_are_named_and_get_the_whole_schedule(lab, tool):
+    sources = {"web": Source(100, epochs=1), "wiki": Source(10, epochs=2)}
+    _, rates, (warning,) = run(lab, "new", sources, tool=tool, steps=30)
+    assert "ask for 30 steps, but the sources are used up after 15" in warning
+    assert 0 < rates[-1] < max(rates) / 8
+
+
+def test_a_source_with_no_end_needs_steps(lab):
+    swarm = Swarm(
+        1, "checkpoint", config=lab.config("a"), sources={"a": Source(9, epochs=math.inf)}
+    )
+    assert swarm.plan({"a": range(9)}, 4, steps=7).samples == 28
+    with pytest.raises(ConfigError, match="Set max_steps"):
+        swarm.plan({"a": range(9)}, 4, epochs=1)
+
+
+def test_a_run_whose_epochs_were_a_count_of_samples_goes_on_by_its_sources(lab):
+    """Until 81ce9419, every source was endless."""
+    sources = {"web": Source(90, weight=0.5), "wiki": Source(10, weight=0.5)}
+    old, seen = Sampler(sources, 4, epochs=None, samples=100, seed=0), []
+    swarm = Swarm(1, "checkpoint", config=lab.config("a"), sources=sources)
+    for _ in range(15):
+        seen += old.batch(0, 1).located
+        old.advance(update(1, [0]))
+    new = restored(
+        old.state, swarm.plan({"web": range(90), "wiki": range(10)}, 4, epochs=1).sampler
+    )
+    due = expected(new.state)
+    while not new.done:
+        seen += new.batch(0, 1).located
+        new.advance(update(1, [0]))
+    assert collections.Counter(seen) == each_sample("web", 90) + each_sample("wiki", 10, 3)
+    assert due == len(seen)
+
+
+def member(config, steps, revision):
+    """The founder goes ever more slowly from its tenth batch, until the joiner has trained."""
+
+    def on_read(index):
+        read.append(index)
+        batches, within = divmod(len(read), BATCH)
+        if revision:
+            tell("joiner trains")
+        elif batches >= 10 and not within:
+            tell("founder trains")
+            until = time.monotonic() + min(0.1 * 1.5 ** (batches - 10), 8)
+            while time.monotonic() < until and not Path("joiner trains").exists():
+                time.sleep(0.02)
+
+    read = []
+    swarm = Swarm(1, "checkpoint", config=config, inner_steps=2, inner_revision=revision)
+    job = HuggingFace(swarm, steps, 400, on_read, include_num_input_tokens_seen="all")
+    (trainer := job.trainer).train()
+    speeds = (x for x in trainer.state.log_history if "train_tokens_per_second" in x)
+    last = [*speeds][-1]
+    before = last["num_input_tokens_seen"] - last["train_tokens_per_second"] * last["train_runtime"]
+    return [
+        (x["epoch"], x["learning_rate"]) for x in trainer.state.log_history if "loss" in x
+    ], before
+
+
+def test_a_joiner_takes_the_runs_length_and_measures_its_speed_from_its_own_start(lab):
+    Path("found").write_text("new")
+    founder = lab.start(1, member, lab.config("a"), 50, 0)
+    hear("founder trains")
+    ((rates, before),) = lab.run(1, member, lab.config("b", "a"), 500, 1)
+    assert lab.results(founder) and before > 100 * BATCH
+    assert all(rate == pytest.approx(RATE * (1 - epoch), abs=RATE / 4) for epoch, rate in rates)
+
+
+def skipping(config, dies):
+    """Notes how many samples count as used when it begins."""
+
+    def on_read(_):
+        if not (noted := Path(f"used {dies}")).exists():
+            noted.write_text(str(swarm.worker.samples_used))
+        if dies:
+            die()
+
+    swarm = Swarm(1, "checkpoint", config=config, closed=True, skip_samples=40)
+    HuggingFace(swarm, -1, 240, on_read, num_train_epochs=1).trainer.train()
+
+
+def test_a_closed_job_that_restores_by_itself_neither_repeats_a_skip_nor_forgets_it(lab):
+    run(lab, "new", {"data": Source(240)}, 2 * BATCH, num_train_epochs=1)
+    Path("found").touch()
+    assert lab.ends(lab.start(1, skipping, lab.config("a", "a"), True)) == [KILLED]
+    lab.run(1, skipping, lab.config("a", "a"), False)
+    assert int(Path("used True").read_text()) == int(Path("used False").read_text()) >= 40
