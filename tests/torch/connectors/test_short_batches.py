@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed.tensor import distribute_tensor
 
 from swarmfill import Source
 from swarmfill.torch.connectors import Swarm
@@ -35,7 +36,11 @@ def fewer_than_ranks(config):
 
     sources = {"data": Source(5, epochs=1)}
     swarm = Swarm(1, "checkpoint", config=config, sources=sources, shuffle=False, inner_steps=50)
-    (job := Titan(swarm, 2, {"data": Samples(5)}, change=change)).trainer.train()
+    job, dice = Titan(swarm, 2, {"data": Samples(5)}, change=change), torch.Generator()
+    for param in job.model.parameters():  # torchtitan's own depend on the number of ranks.
+        values = torch.randn(param.shape, generator=dice) / 4
+        param.detach().copy_(distribute_tensor(values, param.device_mesh, param.placements))
+    job.trainer.train()
     return job.logs, swarm.worker.tokens_used
 
 

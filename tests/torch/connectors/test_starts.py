@@ -34,13 +34,14 @@ def with_loaders(config):
     from swarmfill.torch.connectors.titan import Trainer
 
     settings, swarm = Titan(None, 2, 16).trainer.config, Swarm(1, "checkpoint", config=config)
+    forks = {"num_workers": 2, "multiprocessing_context": "fork"}
     if dist.set_timeout is dist.distributed_c10d._set_pg_timeout:
         del dist.set_timeout
     with pytest.raises(ConfigError, match=r"shape \[9\], not \[33\]"):
-        Trainer(settings, torch.zeros(4, 9), swarm, num_workers=2)
+        Trainer(settings, torch.zeros(4, 9), swarm, **forks)
     with pytest.raises(ConfigError, match="of type dict"):
         Trainer(settings, [{"input_ids": torch.zeros(33)}], swarm)
-    Trainer(settings, Lazy(16), swarm, num_workers=2).train()
+    Trainer(settings, Lazy(16), swarm, **forks).train()
     return swarm.worker.samples_used
 
 

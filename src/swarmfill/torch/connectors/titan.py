@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import dataclasses
 import functools
@@ -35,7 +36,7 @@ from torchtitan.components.optimizer import LRSchedulersContainer
 from torchtitan.distributed import utils
 
 _Batch = tuple[dict[str, torch.Tensor], torch.Tensor]
-_READING = "multiprocessing_context", "worker_init_fn", "timeout"
+_OF_PROCESSES = ["multiprocessing_context", "timeout"]
 
 
 class Trainer(torchtitan.trainer.Trainer):
@@ -57,8 +58,7 @@ class Trainer(torchtitan.trainer.Trainer):
         if replaced(self, "should_continue_training", torchtitan.trainer.Trainer, Trainer):
             raise _no_batch("Nothing was started")
         swarm.length_of(dataset)
-        for each in datasets_in(dataset):
-            _require_form(each, config.training.seq_len, options)
+        _require_form(datasets_in(dataset), config.training.seq_len, options)
         self._dataset = dataset
         self.swarm, self._loading = swarm, options
         supply_set_timeout()
@@ -213,32 +213,34 @@ def _tokens_in(microbatches: Iterable[_Batch]) -> int:
     return sum(int((labels != IGNORE_INDEX).sum()) for _, labels in microbatches)
 
 
-def _require_form(dataset: Any, length: int, options: dict[str, Any]) -> None:
+def _require_form(datasets: list[Any], length: int, options: dict[str, Any]) -> None:
     """A read may open a file, whose offset the processes that are forked later would share.
 
     So if the training is to read in other processes, this does too.
     """
-    own = {name: options[name] for name in _READING if name in options}
-    own["num_workers"] = min(options.get("num_workers", 0), 1)
-    check = functools.partial(_fault_in, length)
-    try:
-        loader = DataLoader(dataset, 1, sampler=[0], collate_fn=check, **own)
-        loader.generator = torch.Generator()
-        (fault,) = loader
-    except Exception:  # The group copes with a sample that cannot be read.
-        return
+    own = {name: each for name, each in options.items() if name in _OF_PROCESSES}
+    own |= {"num_workers": min(options.get("num_workers", 0), 1), "generator": torch.Generator()}
+    listed: Any = datasets
+    faults = DataLoader(listed, None, collate_fn=functools.partial(_fault_in, length), **own)
+    fault = ""
+    with contextlib.suppress(RuntimeError):  # The group copes with a sample that ends a process.
+        fault = next(filter(None, faults), "")
     if fault:
         raise ConfigError(f"{fault} Nothing was started.")
 
 
-def _fault_in(length: int, samples: Sequence[Any]) -> str:
+def _fault_in(length: int, dataset: Any) -> str:
     try:
-        if samples[0] is not None:
-            _collated(1, 1, length, samples)
+        first = dataset[0]
+    except Exception:  # The group copes with a sample that cannot be read.
+        return ""
+    try:
+        if first is not None:
+            _collated(1, 1, length, [first])
     except ConfigError as error:
         return str(error)
     except Exception as error:
-        kind = type(samples[0]).__name__
+        kind = type(first).__name__
         return f"A sample, of type {kind}, is neither tokens nor a pair for torchtitan: {error}."
     return ""
 
