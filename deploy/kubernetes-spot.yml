@@ -51,7 +51,7 @@ items:
     kind: Deployment
     metadata: {name: worker}
     spec:
-      replicas: 8
+      # It names no `replicas`, so `apply` leaves the fleet's size as it is.
       strategy: {type: Recreate}  # Releases cannot train together.
       selector:
         matchLabels: {app: swarmfill, role: worker}
@@ -89,10 +89,13 @@ items:
                 - {name: data, mountPath: /data, readOnly: true}
                 - {name: keys, mountPath: /keys, readOnly: true}
                 - {name: scratch, mountPath: /scratch}
+                - &shared {name: shm, mountPath: /dev/shm}
           volumes:
             - &data {name: data, persistentVolumeClaim: {claimName: swarmfill}}
             - &pool {name: keys, secret: {secretName: spot, defaultMode: 0440}}
             - {name: scratch, emptyDir: {}}
+            # Ranks and loaders share memory there, and a container's own has only 64 MB.
+            - &shm {name: shm, emptyDir: {medium: Memory}}
   # It runs only while a person founds or restores the run.
   - apiVersion: apps/v1
     kind: Deployment
@@ -117,10 +120,11 @@ items:
                   mkdir -p /data/founder && cd /data/founder && ln -sf /keys/run.pem /keys/pool.pem /keys/pool.key .
                   export SWARMFILL_CREDENTIALS=. TMPDIR="$PWD"
                   exec python /opt/swarmfill/train.py --text /data/text.txt --checkpoint /data/checkpoint.safetensors
-              volumeMounts: &mounts
-                - {name: data, mountPath: /data}
-                - {name: keys, mountPath: /keys, readOnly: true}
-          volumes: [*data, *pool]
+              volumeMounts:
+                - &writable {name: data, mountPath: /data}
+                - &keys {name: keys, mountPath: /keys, readOnly: true}
+                - *shared
+          volumes: [*data, *pool, *shm]
   # Place these on nodes that are not preempted. The pods of one StatefulSet would share their keys.
   - apiVersion: apps/v1
     kind: StatefulSet
@@ -153,7 +157,7 @@ items:
                     export SWARMFILL_CREDENTIALS=. TMPDIR="$PWD" SWARMFILL_STABLE=true
                     export SWARMFILL_ADVERTISE="$HOSTNAME.swarmfill:7400" SWARMFILL_HANDOVER_FOLDER=/data/handover
                     exec swarmfill hold --stay --checkpoint /data/checkpoint.safetensors
-                volumeMounts: *mounts
+                volumeMounts: [*writable, *keys]
           volumes: [*data, {name: keys, secret: {secretName: holder-a, defaultMode: 0440}}]
   - apiVersion: apps/v1
     kind: StatefulSet

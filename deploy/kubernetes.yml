@@ -93,9 +93,12 @@ items:
                 volumeMounts:
                   - {name: data, mountPath: /data}
                   - {name: keys, mountPath: /keys, readOnly: true}
+                  - {name: shm, mountPath: /dev/shm}
           volumes:
             - {name: data, persistentVolumeClaim: {claimName: swarmfill}}
             - {name: keys, secret: {secretName: worker-a, defaultMode: 0440}}
+            # Ranks and loaders share memory there, and a container's own has only 64 MB.
+            - &shm {name: shm, emptyDir: {medium: Memory}}
   - apiVersion: apps/v1
     kind: StatefulSet
     metadata: {name: worker-b}
@@ -112,6 +115,7 @@ items:
           volumes:
             - {name: data, persistentVolumeClaim: {claimName: swarmfill}}
             - {name: keys, secret: {secretName: worker-b, defaultMode: 0440}}
+            - *shm
   - apiVersion: apps/v1
     kind: StatefulSet
     metadata: {name: worker-c}
@@ -128,6 +132,7 @@ items:
           volumes:
             - {name: data, persistentVolumeClaim: {claimName: swarmfill}}
             - {name: keys, secret: {secretName: worker-c, defaultMode: 0440}}
+            - *shm
   # They keep the run alive when every worker is preempted, so place them on nodes that are not.
   - apiVersion: apps/v1
     kind: StatefulSet

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import swarmfill
-from swarmfill.errors import StorageFailed
+from swarmfill.errors import exit_status
 from swarmfill.worker.orders import how_to_start
 
 log = logging.getLogger("train")
@@ -114,6 +114,4 @@ if __name__ == "__main__":
         train(parser.parse_args())
     except swarmfill.SwarmfillError as error:
         log.error("%s", error)
-        lasting = swarmfill.ConfigError | swarmfill.LayoutMismatch | swarmfill.UnsupportedValue
-        passing = isinstance(error, swarmfill.AddressUnavailable | StorageFailed)
-        sys.exit(2 if isinstance(error, lasting) and not passing else 1)
+        sys.exit(exit_status(error))

@@ -15,6 +15,10 @@ class CredentialsError(ConfigError):
     """A certificate or key is missing, expired, revoked or of another run."""
 
 
+class CredentialsUnavailable(CredentialsError):
+    """A file of theirs is missing, as before a boot script has fetched it."""
+
+
 class AddressUnavailable(ConfigError):
     """The port is in use, or the host lacks that address for now. A later try may succeed."""
 
@@ -115,3 +119,10 @@ class HandedOver(WorkerClosed):
 
     Let the program exit. It resumes the training when it is started again.
     """
+
+
+def exit_status(error: BaseException) -> int:
+    """For a supervised program. With 2 it is not started again, since nothing would change."""
+    is_lasting = isinstance(error, ConfigError | LayoutMismatch | UnsupportedValue)
+    may_pass = isinstance(error, AddressUnavailable | CredentialsUnavailable | StorageFailed)
+    return 2 if is_lasting and not may_pass else 1

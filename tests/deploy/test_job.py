@@ -109,6 +109,14 @@ def test_the_shipped_job_is_not_restarted_for_another_model(shipped):
     shipped.logged("b", "here but .* in the group")
 
 
+def test_the_shipped_job_and_a_holder_are_restarted_until_their_secret_has_come(shipped):
+    shipped.issue("a")
+    shipped.launch("a", credentials="fetched-at-boot")
+    assert shipped.jobs["a"].wait(60) == 1
+    shipped.logged("a", "There is no run.pem")
+    assert shipped.run("hold", "localhost:1", credentials="fetched-at-boot").exit_code == 1
+
+
 def test_a_busy_port_lets_the_shipped_job_be_restarted_and_still_found(shipped):
     shipped.issue("a")
     with socket.create_server(("127.0.0.1", 0)) as busy:

@@ -68,3 +68,18 @@ def test_no_spot_worker_has_a_holders_key():
     for name, pod in SPOT_PODS.items():
         [secret] = (x["secret"]["secretName"] for x in pod["spec"]["volumes"] if "secret" in x)
         assert secret == (name if name.startswith("holder") else "spot")
+
+
+def test_every_trainer_has_shared_memory_for_its_ranks_and_loaders():
+    for pod in (*PODS.values(), *SPOT_PODS.values()):
+        if pod["metadata"]["labels"]["role"] != "holder":
+            mounts = {
+                x["mountPath"]: x["name"] for x in pod["spec"]["containers"][0]["volumeMounts"]
+            }
+            volume = {"name": mounts["/dev/shm"], "emptyDir": {"medium": "Memory"}}
+            assert volume in pod["spec"]["volumes"]
+
+
+def test_applying_the_manifest_again_leaves_the_fleet_at_its_size():
+    [fleet] = (each for each in SPOT if each["metadata"]["name"] == "worker")
+    assert "replicas" not in fleet["spec"]

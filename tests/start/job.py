@@ -243,7 +243,8 @@ class Job:
         run.members.append(name)
         self._first_steps.setdefault(run.run, run.step)
         self.machines[name].serve = serve
-        own = SimpleNamespace(name=name, revocations=SimpleNamespace(reread=bool, entries=()))
+        revocations = SimpleNamespace(reread=bool, adopt=bool, entries=())
+        own = SimpleNamespace(name=name, revocations=revocations)
         self.savers[name] = Saver(own, "step", lambda: run.run, descent_of=lambda _: run.descent)
         with self.machines[name].acting():
             sidecar.note_entered(self.notes(name), Origin(run.run, run.descent), is_draining=False)

@@ -81,6 +81,24 @@ class Spot(Fleet):
         await self.stop("a", saves=True)
         await self.settles()
 
+    async def goes_on_without_the_holders(self):
+        """A restored run saves to their checkpoint while they are down, and is then preempted."""
+        self.shares_file = True
+        self.file("a").parent.mkdir(exist_ok=True)
+        self.save("a")
+        await self.hands_over_unattended()
+        await self.stops_all()
+        await self.replaces_all()
+        self.file("a").write_bytes(self._latest())
+        self.word("a").touch()
+        self.goes_back_to = checkpoint.read(self.file("a"), "judge")[0].step
+        self.start("a")
+        assert await self.until(lambda: self.live, 90)
+        await self.trains()
+        await self.stop("a", saves=True)
+        await self.starts(self.names)
+        assert not await self.until(lambda: self.live, 90)
+
     async def play(self, script):
         calls = asyncio.create_task(self._call_neighbors())
         try:

@@ -80,5 +80,14 @@ def test_a_note_that_changes_just_as_the_rules_allow_a_founding_stops_that(
         changed = NOTE.naming("a", 1, notes.Force(0, Descent("new"), {}))
     monkeypatch.setattr(rules, "decide", decide)
     with pytest.raises(swarmfill.JoinRefused, match="take-over"):
-        Runner(config, call, Means(own_port)).settle()
+        Runner(config, call, Means(own_port, ancestor_at=lambda at: Ancestor(RUN, at))).settle()
     assert notes.read(folder) == changed
+
+
+def test_no_run_is_founded_at_a_step_that_only_the_note_names(run, tmp_path):
+    config = dataclasses.replace(run.config("a"), handover_folder=tmp_path, founder_wait_s=0)
+    notes.begin(folder := notes.folder_of(config, "a"), replace(NOTE, step=8))
+    (folder / NOTE.file).touch()
+    means = Means(own_port, ancestor_at={9: Ancestor(RUN, 9)}.get)
+    with pytest.raises(swarmfill.ConfigError, match="That note is damaged"):
+        Runner(config, Call(), means).settle()

@@ -49,3 +49,7 @@ def test_one_that_fails_after_its_run_has_begun_keeps_them(tmp_path, caplog, mon
     monkeypatch.setattr(runner.Runner, "note_founding", lambda _: None)
     with pytest.raises(AssertionError, match="second run"):
         play(tmp_path / "planted", caplog, SEED, False, script, kind=LateFailure)
+
+
+def test_holders_whose_checkpoint_shows_a_later_run_elect_nobody(tmp_path, caplog):
+    play(tmp_path, caplog, SEED, False, ["goes_on_without_the_holders"], kind=Spot)

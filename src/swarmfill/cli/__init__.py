@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.errors import ConfigError, SwarmfillError, exit_status
 
 COMMANDS = {
     "cert": "swarmfill.cli.cert:cert",
@@ -28,6 +28,7 @@ COMMANDS = {
     "tune": "swarmfill.cli.tune:tune",
     "wait": "swarmfill.cli.wait:wait",
 }
+_SUPERVISED = "hold", "wait"
 
 
 class LazyGroup(click.Group):
@@ -53,6 +54,8 @@ class LazyGroup(click.Group):
             if isinstance(error, OSError) and error.errno == errno.EPIPE:
                 raise  # click ends quietly when its reader has gone.
             click.echo(f"Error: {error}", err=True)
+            if ctx.invoked_subcommand in _SUPERVISED:
+                ctx.exit(exit_status(error))
             ctx.exit(2 if isinstance(error, ConfigError) else 1)
 
 

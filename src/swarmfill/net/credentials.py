@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Self
 
 from swarmfill import _native, shortage
-from swarmfill.errors import CredentialsError
+from swarmfill.errors import CredentialsError, CredentialsUnavailable
 from swarmfill.net import instances, roles
 from swarmfill.net.files import require_private
 from swarmfill.net.instances import POOL_FILE, POOL_KEY_FILE, Instance
@@ -206,7 +206,7 @@ class Credentials:
     def _check_files(self) -> None:
         for path in (self.run_path, self.certificate_path, self.key_path):
             if not path.is_file():
-                raise CredentialsError(
+                raise CredentialsUnavailable(
                     f"There is no {path.name} in {self.folder}. Credentials are a folder "
                     f"with {RUN_FILE}, {self.certificate_path.name} and {self.key_path.name}: "
                     "see `swarmfill cert issue --help`."

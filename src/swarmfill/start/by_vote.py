@@ -7,7 +7,7 @@ It is safe because no worker votes twice, which `voting.py` sees to. See journal
 
 from __future__ import annotations
 
-from swarmfill.descent import are_related, continuing, gives_up
+from swarmfill.descent import are_related, continuing, gives_up, succeeds
 from swarmfill.errors import NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops import looking, wire
@@ -33,16 +33,16 @@ def rules_out_founding(group: GroupStatus, note: Note) -> bool:
     return continues(group, note) or (is_related and looking.can_be_joined(group))
 
 
-def is_given_up(facts: Facts, note: Note) -> bool:
-    """A person has gone back from a handover whose holders would still elect any new trainer.
+def is_overtaken(facts: Facts, note: Note) -> bool:
+    """A later run exists, while this handover's holders would still elect any new trainer.
 
-    A founder with an empty disk need not know of the handover, but it has given up its line.
+    A person who has gone back with an empty disk knew of no handover, but has given up its line.
     """
     if not (note.is_carried and note.is_open):
         return False
     runs = (each.origin for each in looking.groups_in(facts.answers).values())
     related = (each for each in runs if are_related(each.run, note.origin.run))
-    return any(gives_up(x, note.origin) and not gives_up(note.origin, x) for x in related)
+    return any(succeeds(each, note.origin) for each in related)
 
 
 def wants(facts: Facts, voter: Voter, group: GroupStatus) -> bool:

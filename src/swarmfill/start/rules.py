@@ -49,9 +49,9 @@ _SECOND_RUN = (
     "This worker founds a second run, since %s is still in the one that it has restored. Stop it "
     "and have it join, or else stop the workers of that run."
 )
-_GIVEN_UP = (
-    "Somebody has restored another state in place of the handover at step %d, so no run goes on "
-    "from that. Its copy stays in the handover_folder."
+_OVERTAKEN = (
+    "A later run has begun in place of the handover at step %d, so no other is founded from that. "
+    "Its copy stays in the handover_folder."
 )
 _LAST_LOOK = Look(is_last=True, joins=True)
 _TOLD_PAUSE_S, _MISFIT_PAUSE_S, _LISTEN_PAUSE_S = 1.0, 0.5, 0.2
@@ -235,8 +235,8 @@ def _in_vote(facts: Facts, voter: Voter) -> Action | Right:
     """Once the vote is over, a closed job chooses among its saved states."""
     if members := _members(facts):
         return _join(facts, members)
-    if by_vote.is_given_up(facts, voter.note):
-        return Vote(note=voter.note.closed(), warning=_GIVEN_UP % voter.note.step)
+    if by_vote.is_overtaken(facts, voter.note):
+        return Vote(note=voter.note.closed(), warning=_OVERTAKEN % voter.note.step)
     is_live = any(map(looking.can_be_joined, looking.groups_in(facts.answers).values()))
     stands = voter.has_won(facts.wall_s) and not facts.objection
     stays = voter.note.is_open or stands or (is_live and _has_forced_copy(facts))

@@ -82,6 +82,11 @@ class StartAgain(Exception):
     """A join has found no run, and the rules have something better to do than to wait in it."""
 
 
+def _is_of(held: Ancestor | None, note: Note) -> bool:
+    """A note has no checksum, so its run and step count only if the restored state bears them."""
+    return bool(held and held.run == note.origin.run)
+
+
 class Runner:
     _holdings: Holdings
     _has_won: asyncio.Event
@@ -216,9 +221,15 @@ class Runner:
                 self._means.restore(place, load.terms)
         except (ConfigError, LayoutMismatch) as refusal:
             error = refusal
+        note, can_found = load.terms, self._facts.call.can_found
+        held = self._means.ancestor_at(note.step)
+        if load.file and can_found and not (error or load.choice or _is_of(held, note)):
+            error = BadCheckpoint(
+                f"{self._folder / load.file} is not step {note.step} of the run that the note "
+                "beside it names. That note is damaged, or the copy was replaced."
+            )
         loaded = Loaded(load, error)
-        voter = dataclasses.replace(voter, has_copy=loaded.has_copy and self._facts.call.can_found)
-        held = self._means.ancestor_at(load.terms.step)
+        voter = dataclasses.replace(voter, has_copy=loaded.has_copy and can_found)
         self._learn(loaded=loaded, voter=voter, held=held, doing=None, sight=None)
 
     def _load_from(self, load: Load, source: Source) -> None:
@@ -250,8 +261,7 @@ class Runner:
                     f"{error.strerror}. Set `handover_folder` to a place with room for it."
                 ) from None
             self._means.restore(Path(f"/proc/self/fd/{file.fileno()}"), note)
-        held = self._means.ancestor_at(note.step)
-        if not held or held.run != note.origin.run:
+        if not _is_of(self._means.ancestor_at(note.step), note):
             raise BadCheckpoint(f"It is not step {note.step} of the run that it was to be.")
 
     async def _keep_asking(self, first: Look | Listen | Vote | Canvass | Wait) -> Action:

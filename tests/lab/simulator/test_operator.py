@@ -196,3 +196,16 @@ def test_a_proven_member_that_flips_after_its_last_check_does_not_beat_its_copy_
     world.timeline.run(8)
     flip(world, "w1")
     assert "none has a majority" in str(world.recover(world.live()))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_holders_that_wake_with_a_majority_move_to_the_recovered_run(seed):
+    world = group("a", seed)
+    holders = [world.join(Host(name, stable=True), standby=True) for name in "pqr"]
+    world.run_until(lambda: {*view(world).voters} == {*"pqr"}, "the holders get no votes")
+    for name in "pq":
+        world.pause(name, 30)
+    world.timeline.run(15)
+    assert not world.recover([world.workers["w0"], holders[2]])
+    world.timeline.run(40)
+    assert {each.node.context.run for each in holders} == {world.workers["w0"].node.context.run}

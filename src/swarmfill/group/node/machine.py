@@ -540,10 +540,14 @@ class Node:
         return run == self.context.run != b""
 
     def _move(self, address: str, moved: Moved, backed: bool = False) -> bool:
-        """Never backwards, nor from a run that has its majority, unless nobody else is in it."""
-        view, stalls = self.view, self.heartbeats.stalls
-        alone = view and view.step <= moved.step and self.context.is_alone()
-        if view and not (alone or backed) and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
+        """Never backwards, nor from a run that has its majority, unless nobody else trains in it.
+
+        Holders that have a majority among themselves would otherwise offer an old step for ever.
+        """
+        view, stalls, context = self.view, self.heartbeats.stalls, self.context
+        is_idle = view and (context.is_alone() or not any(map(context.trusts, view.ranked)))
+        is_free = backed or (view and is_idle and view.step <= moved.step)
+        if view and not is_free and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
             self.succession.note_rival(address, moved, view.step)
             return False
         stranded_at = self.context.stranded_at  # Its log's later steps are then of no use to it.
