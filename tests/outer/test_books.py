@@ -257,3 +257,19 @@ def test_a_drain_gives_up_on_an_absent_worker_only_if_its_batches_are_dealt_agai
     while not group.is_drained:
         group.sync()
     assert sampler or not late.trained & ~group.in_every_weight()
+
+
+@pytest.mark.parametrize("cause", ["a lost lease", "a rest"])
+def test_a_commit_that_is_no_step_leaves_no_gap_between_step_and_position(cause):
+    """The syncs that a worker waits for when it leaves go by its position."""
+    group = Lockstep(Sampler(1000, 1), "ab", parts=2, stride=4, overlap=3)
+    for _ in range(3):
+        group.sync()
+    ahead = group.players["b"]
+    if cause == "a lost lease":
+        ahead.box.give_up_lease()
+    else:
+        ahead.books.count(Header(rests=True), resting=True)
+    for _ in range(6):
+        group.sync(paused="a")
+    assert ahead.books.position == ahead.books.step > 20

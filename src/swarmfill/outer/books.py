@@ -86,7 +86,7 @@ class Books(Generic[T]):
         self._outer, self._schedule, self._borrower = outer, schedule, borrower
         self._excuses, self._model, self._link = excuses, model, link
         self.position = 0
-        """In the schedule. Every commit moves it, and so brings the syncs about."""
+        """In the schedule. Steps and rests move it, and so bring the syncs about."""
         self.step = 0
         """The program's. It counts this trainer's batches, and skips ahead with the group."""
         self._idle_steps = 0
@@ -138,7 +138,9 @@ class Books(Generic[T]):
 
         Then, and after a gradient that was not finite, a ruined trainer starts again.
         """
-        self.position, self._commits = self.position + 1, self._commits + 1
+        # Workers that stop at one step must be at one position, or other syncs are due for them.
+        self.position += resting or self.position < self.step + self._idle_steps
+        self._commits += 1
         ends_round = self._commits % self._schedule.inner_steps == 0
         is_due = (ends_round and not resting) or header.spoiled
         if is_due and self._model.is_ruined(not header.spoiled):

@@ -9,10 +9,10 @@ import torch
 from swarmfill import Sampler, Update
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.offers import Work
-from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.synced import Synced
-from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme
+from tests.torch.schemes.dilocos import MAKERS, OPTIONS, each_scheme, groups_weight
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import together
 
@@ -135,4 +135,51 @@ def test_kept_work_outlasts_a_round_that_begins_twice(configs, monkeypatch):
         monkeypatch.setattr(thread, "begin", iter([False, True]).__next__)
         with torch.no_grad():
             replica._next_round(thread)
+            replica._put_back_kept()
             assert thread.pending and replica._offer().offered.size == 16
+
+
+def miss_a_rounds_end(configs, offers_early):
+    """w1 moves a row of its own in each of two steps, and is away when the round ends. Gives its
+    model and the group's between the rounds, and the group's once its next offer has counted."""
+    built = [tally(3) for _ in "ab"]
+    replicas = [DiLoCo(*each, inner_steps=4) for each in built]
+    stepped, ended, back = (threading.Event() for _ in range(3))
+
+    def step(index, worker, row=0):
+        built[index][0][0][:, row].sum().backward()
+        return worker.commit()
+
+    def loop(index, worker):
+        if not index:
+            assert stepped.wait(PATIENCE_S)
+            while worker.step < 4:
+                step(0, worker)
+            ended.set()
+            assert back.wait(PATIENCE_S)
+            return None
+        timetable = replicas[1]._sync_thread._timetable
+        timetable.fits = lambda _, left: left > 0
+        for row in 1, 2:
+            timetable.may_overrun = lambda _, row=row: offers_early and row == 1
+            assert step(1, worker, row).used
+        stepped.set()
+        assert ended.wait(PATIENCE_S)
+        wait_for(lambda: replicas[1]._tally.rounds)
+        step(1, worker)
+        between = built[1][0][0].detach().clone(), groups_weight(replicas[1])
+        while "w1" not in step(1, worker).contributors:
+            pass
+        back.set()
+        return *between, groups_weight(replicas[1])
+
+    return together(configs, replicas, loop)[1]
+
+
+def test_steps_that_follow_an_early_offer_are_not_dropped_with_it(configs):
+    assert miss_a_rounds_end(configs, offers_early=True)[2][:, 1:].max() < 0
+
+
+def test_a_worker_that_has_missed_a_rounds_end_has_the_groups_weights_between_rounds(configs):
+    own, groups, later = miss_a_rounds_end(configs, offers_early=False)
+    assert torch.equal(own, groups) and later[:, 1:].max() < 0

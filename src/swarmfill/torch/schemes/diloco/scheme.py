@@ -145,6 +145,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """The round whose masters the model was last given."""
         self._missed: list[torch.Tensor] = []
         """With no sampler, the masters from which a trainer began whose round ended without it."""
+        self._kept: list[torch.Tensor] = []
+        """That round's move. It goes back into the model with the trainer's next commit, so that
+        all workers have equal weights between rounds."""
         self._done = self._taken = self._used = self._moves = self._group_step = 0
         self._length = inner_steps
         self._excuse, self._excuses = Excuse(), Excuses()
@@ -440,6 +443,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
     ) -> Commit:
         self._inner.zero_grad()
         self.state.keep_seeded()
+        self._put_back_kept()
         self._done, self._held = self._done + 1, None
         counts = not draining and (self._finished or not resting)
         self._taken += counts
@@ -512,19 +516,21 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._take_masters([])
 
     def _take_masters(self, began_from: Sequence[torch.Tensor]) -> bool:
-        """The model keeps how far it has moved from any `began_from`. True if it has kept that."""
+        """Keeps how far the model has moved from any `began_from`. True if it has kept that."""
         spoiled = self._done and self._inner.reset_if_spoiled()
         if (keeps := bool(began_from) and not spoiled) and self.team:
             self.team.gather()
         self._inner.begin_write()
         with self._lock:
             for at, param in enumerate(self._params.values()):
-                master, live = self._vector.params[at].detach(), param.detach()
+                live = param.detach()
                 if keeps:
-                    master = _as_given(master, live) + (
-                        live.cpu() - _as_given(began_from[at], live)
+                    move = torch.sub(
+                        live.cpu(), _as_given(began_from[at], live), out=began_from[at]
                     )
-                live.copy_(master)
+                    move += self._kept[at] if self._kept else 0
+                live.copy_(self._vector.params[at].detach())
+            self._kept = [*began_from] if keeps else []
             self._missed, self._began_in = [], self._tally.rounds
             self._held = self._step = self._tally.steps
         if self.team:
@@ -535,6 +541,19 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._inner.reset()
         self._inner.keep_scale()
         return keeps
+
+    def _put_back_kept(self) -> None:
+        moves, self._kept = self._kept, []
+        if not moves:
+            return
+        if self.team:
+            self.team.gather()
+        self._inner.begin_write()
+        for param, move in zip(self._params.values(), moves, strict=True):
+            param.detach().copy_(move.add_(param.detach().cpu()))
+        if self.team:
+            self.team.scatter()
+        self._inner.end_write()
 
 
 def _as_given(master: torch.Tensor, param: torch.Tensor) -> torch.Tensor:

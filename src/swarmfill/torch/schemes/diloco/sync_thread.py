@@ -114,7 +114,9 @@ class PlainSyncThread(SyncThread):
             timetable.stepped(now := time.monotonic(), timed=not resting)
             last = self.over or not timetable.fits(now, left)
             wanted = not self.over and (last or timetable.may_overrun(now))
-            if wanted:  # The next offer is written over the last.
+            # The next offer is written over the last. Without a sampler, one that lacks this step
+            # must not be sent, since only a worker that sends none keeps its work.
+            if wanted or (self.pending and not self.over):
                 self._offer = Offer()
             if self._end is None:
                 self._left, self._resting = left, resting
