@@ -22,7 +22,7 @@ reach, found the votes still standing and began a second run. The stories show t
 
 ## Spending the votes well
 
-A vote never moves, and 160 trainers may arrive together. If all asked at once, the votes would split. If each first fetched the copy, the holders would send 160 of them.
+A vote never moves, unless [its own candidate returns it](ending-a-handover.md#a-founder-that-fails), and 160 trainers may arrive together. If all asked at once, the votes would split. If each first fetched the copy, the holders would send 160 of them.
 So a holder first **nominates** one trainer, in memory, for as long as that one asks again within 15 s. All trainers ask the first holder that answers, and only its nominee goes on to the rest.
 The nominee fetches and restores the copy, and asks for the votes last. So the time in which its death needs a person is a few round trips and the start of a sidecar, whatever the state's size.
 A holder dials a trainer before it nominates it, because nobody could join a founder behind NAT. None of this bears on safety.

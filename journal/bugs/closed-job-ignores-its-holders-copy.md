@@ -1,14 +1,13 @@
-# A closed job waits for a person if only holders have saved its handover
+# A closed job waited for a person if only a holder had its newest state
 
-Subject: Operators. Rank 3. Open.
+Subject: Operators. Rank 3. Fixed.
 
-**Found by** a fresh seed of the stories of starts, by a model. It was the only one of 120 stories that failed.
+**Found by** a fresh seed of the stories of starts, by a model.
 
-**How it shows.** A job with a closed list hands over. Every trainer is killed before it has saved, and no shared checkpoint has that step, but a holder has. After the restart all wait, and say that only that holder has the newest checkpoint.
-Nothing is lost. Copying that file to a trainer, as the message says, is the way out.
+**How it shows.** A job with a closed list hands over, and every trainer is killed before it has saved. Or only a holder's own checkpoint has the last step. After the restart all wait, and say that the file must be copied to a worker. Nothing is lost.
 
-**Cause.** Such machines wait on the list, which chooses among their saved states. It never asks the holders for their votes or their copy.
+**Cause.** The list chose among the machines that could found, and nobody fetched a file.
 
-**Tried.** [The fix for a job with no such list](carried-run-waits-for-a-hidden-founder.md) does not reach it, since no machine leaves the list for the vote. The holders would have to nominate and serve from the list too, which was not built.
+**Fix.** If a holder has the chosen state, the list chooses a trainer too. That one claims the run as any restorer does, fetches the file from the waiting holder, and founds from it. The holders need not vote, since the claim already excludes a second run. A checkpoint in a bucket that only a holder has been given must still be named to a worker.
 
-**Test.** `tests/known/test_handovers.py::test_a_closed_job_goes_on_from_a_copy_that_only_a_holder_has`
+**Test.** `tests/start/test_carried.py::test_a_closed_job_goes_on_from_a_state_that_only_a_holder_has`

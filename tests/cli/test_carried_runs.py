@@ -1,5 +1,6 @@
 """Real workers whose stable standbys carry the run while every trainer is replaced."""
 
+import importlib
 import re
 import shutil
 import subprocess
@@ -15,6 +16,8 @@ from swarmfill.worker.driving.fetching import Fetching
 from tests.cli.handovers import PROGRAM, entered
 from tests.cli.site import eventually
 from tests.ports import free_address
+
+command = importlib.import_module("swarmfill.cli.handover")
 
 HOLDERS, OLD, NEW = ("p", "q", "r"), ("a", "b", "c"), ("x", "y", "z")
 SAVES_SLOWLY = """
@@ -169,3 +172,40 @@ def test_a_handover_that_is_cancelled_in_its_drain_can_be_given_again(fleet, cau
     eventually(lambda: "p" in fleet.members("a") and not any(fleet.members("a", "lagging")))
     again = fleet.run("handover", "a", "--yes", "--drain=0")
     assert f"Run {run[:16]} has ended" in again.stdout and "Saved by p." in again.stdout
+
+
+def test_a_founder_that_fails_before_or_after_its_run_has_begun_harms_nobody(fleet):
+    def refuse(_):
+        if has_restored():
+            raise swarmfill.ConfigError("This machine has too little memory.")
+
+    def has_restored():
+        return state["steps"] == step
+
+    start_carried(fleet)
+    step = int(re.search(r"at step (\d+)", start_handover(fleet).communicate()[0])[1])
+    assert [fleet.jobs[name].wait() for name in (*OLD, "p")] == [1] * 4
+    start(fleet, "p", via="a")
+    state = {"steps": np.zeros(1), "weights": np.zeros(3 << 20)}
+    own = {"listen": fleet.addresses["x"], "neighbors": [fleet.addresses["p"]]}
+    config = swarmfill.Config(credentials="spot", **own)
+    with pytest.raises(swarmfill.ConfigError, match="too little memory"):
+        swarmfill.join(state, id, config, on_start=refuse)
+    state = {"steps": np.zeros(1), "weights": np.zeros(3 << 20)}
+    with swarmfill.join(state, id, config) as founder:  # It leaves before its first batch.
+        assert founder.report is None and "p" in fleet.members("x")
+    start(fleet, "y", via="p")
+    assert entered(fleet, "y")[1] == step
+
+
+def test_instances_that_cannot_be_reached_need_holders_like_any_others(fleet, monkeypatch):
+    async def without_instances(*arguments, survey=command.survey):
+        return {at: each for at, each in (await survey(*arguments)).items() if each.name == "p"}
+
+    (fleet.folder / "p/spare").unlink()
+    (fleet.folder / "a/found").rename(fleet.folder / "p/found")
+    start(fleet, "p", "a", "b", via="p")
+    fleet.logged("p", "trains with 3")
+    monkeypatch.setattr(command, "survey", without_instances)
+    refused = fleet.run("handover", "p", "--yes")
+    assert refused.exit_code == 1 and "is an instance of a pool" in refused.stderr

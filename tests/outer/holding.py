@@ -87,6 +87,8 @@ class Trainer:
 class Run:
     def __init__(self, folder, stack):
         self.folder, self._stack = folder, stack
+        self.stderr = None
+        """Of the next holders."""
         self._credentials = throwaway_run(folder, NAMES)
         self.addresses = {name: free_address() for name in NAMES}
 
@@ -118,6 +120,7 @@ class Run:
             [sys.executable, "-c", WITHOUT_TORCH, "hold", self.addresses[via], *arguments],
             env=os.environ | {f"SWARMFILL_{k.upper()}": str(v) for k, v in settings.items()},
             stdout=subprocess.PIPE,
+            stderr=self.stderr,
             text=True,
             start_new_session=True,
         )

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import swarmfill
 from swarmfill.checkpoint.ancestry import Ancestor
-from swarmfill.descent import Descent
+from swarmfill.descent import Descent, Origin, choosing, continuing
 from swarmfill.ops import wire
 from swarmfill.start import answering, notes, rules
 from swarmfill.start.actions import Asking, Found, Join, Load, Start, Vote, Wait
@@ -18,6 +18,7 @@ from swarmfill.start.voting import Voter
 from swarmfill.worker.joining.preparation import own_port
 from tests.checkpoint.folders import run_id
 from tests.ops.runs import run as run
+from tests.ops.statuses import report_of, status_of
 
 RUN = run_id("r")
 NOTE = notes.Note("copy", RUN.hex(), 9, "a", (), 1, 0, "mean", True)
@@ -91,3 +92,15 @@ def test_no_run_is_founded_at_a_step_that_only_the_note_names(run, tmp_path):
     means = Means(own_port, ancestor_at={9: Ancestor(RUN, 9)}.get)
     with pytest.raises(swarmfill.ConfigError, match="That note is damaged"):
         Runner(config, Call(), means).settle()
+
+
+@pytest.mark.parametrize(
+    ("descent", "heeds"),
+    [(continuing(Origin(RUN)), True), (choosing(Origin(RUN), 9), True), (Descent(), False)],
+    ids=["the next run", "a restore", "a fine-tune beside the live run"],
+)
+def test_a_holder_heeds_a_caller_only_if_its_run_follows_the_checkpoints(descent, heeds):
+    group = replace(
+        status_of(report_of("x")).group, run=(bytes(8) + RUN[8:]).hex(), descent=descent
+    )
+    assert rules.heeds_caller(Facts(Call(), storage=Storage([SAVED])), group) == heeds

@@ -71,6 +71,14 @@ def read(path: Path | str, purpose: str) -> tuple[form.Contents, Sequence[memory
     return read_with(path, purpose, lambda contents, tensors: (contents, in_memory(tensors)))
 
 
+def header(place: Location) -> form.Contents:
+    """Nothing is checked. Raises `OSError`, `ValueError` or `SwarmfillError`."""
+    if isinstance(place, Path):
+        return form.read(form.Stored(place))
+    with contextlib.closing(Download(place, "read")) as download:
+        return download.find()[0]
+
+
 def read_with(
     path: Path | str, purpose: str, reader: Callable[[form.Contents, Sequence[Content]], T]
 ) -> T:

@@ -170,6 +170,11 @@ class HeldState:
             self._sampler.load_state_dict(self._values["sampler"])
 
 
+def is_finished(description: Description) -> bool:
+    """Whether that state of a streaming run has used up its data."""
+    return bool((sampler := _sampler_of(_streaming_values(description))) and sampler.done)
+
+
 def _streaming_values(description: Description) -> dict[str, Any]:
     values = codec.decode(description.values, _Foreign)
     match values:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from swarmfill import checkpoint
 from swarmfill.checkpoint.bucket.download import Download
 from swarmfill.checkpoint.copies import Copy, named
 from swarmfill.checkpoint.file_format import NoCheckpoint
@@ -106,14 +107,9 @@ class Holdings:
 
 def glimpse(place: Location) -> tuple[list[Saved], list[Revocation]]:
     """What the header of that checkpoint says, if it can be read."""
-    with contextlib.suppress(OSError, ValueError, SwarmfillError), contextlib.ExitStack() as stack:
-        found: Checkpoint
-        if isinstance(place, Url):
-            (download := stack.enter_context(contextlib.closing(Download(place, "read")))).find()
-            found = download.chosen
-        else:
-            found = Copy(place)
-        return [_state(str(place), found, "current", None)], [*found.contents.revocations]
+    with contextlib.suppress(OSError, ValueError, SwarmfillError):
+        own = checkpoint.header(place)
+        return [Saved(own.run, own.step, own.time_ms, own.descent, flaws=None)], [*own.revocations]
     return [], []
 
 

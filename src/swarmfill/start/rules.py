@@ -15,7 +15,7 @@ from pathlib import PurePath
 from msgspec.structs import replace
 
 from swarmfill.checkpoint.file_format import BadCheckpoint
-from swarmfill.descent import Descent, Origin, are_related, line_of
+from swarmfill.descent import Descent, Origin, are_related, line_of, succeeds
 from swarmfill.errors import ConfigError, NoRunFound
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops import looking, wire
@@ -78,6 +78,13 @@ def wants(facts: Facts, group: GroupStatus) -> bool:
     left = held.run if held and not held.is_restored else None
     run = group.origin.run
     return bool(note and are_related(run, note.origin.run) and run != left)
+
+
+def heeds_caller(facts: Facts, group: GroupStatus) -> bool:
+    """A side job that was restored with this one's settings calls the same holders."""
+    run = group.origin
+    kin = (x for x in facts.storage.saved if x.run != run.run and are_related(x.run, run.run))
+    return all(succeeds(run, each) for each in kin)
 
 
 def _by_rule(facts: Facts) -> Action | Right:

@@ -351,6 +351,9 @@ class Runner:
                 self._voters[address] = self._facts.offer
         patience_s = _PATIENCE_S if isinstance(doing, Wait) else None
         answer = await looking.ask(address, self.credentials, question, patience_s)
+        is_callers = address in self._facts.callers and address not in self._config.neighbors
+        if is_callers and isinstance(answer, wire.Status) and answer.group.run:
+            return answer if rules.heeds_caller(self._facts, answer.group) else None
         if voter and isinstance(answer, wire.Empty | wire.Candidate):
             voter = self._change(lambda voter: voter.answered(answer, time.time()))
             if isinstance(answer, wire.Candidate) and voter.backs(answer):
