@@ -35,6 +35,19 @@ def judge(
     return hearing.outcome()
 
 
+def would_defer(memory: Memory, part: int, name: str, claim: Claim, dealt: bool) -> bool:
+    """Whether this claim is deferred if the others' offers are as usual.
+
+    Its worker then sends only the size, and so the sync need not be put off. A wrong guess delays
+    only that offer. Until a run has had company, its usual sizes may be another program's.
+    """
+    if memory.trusts(name) or not memory.crowd:
+        return False
+    return (
+        name in judge(memory, part, {name: claim}, memory.standings.keys() - {name}, dealt).deferred
+    )
+
+
 class _Measure(NamedTuple):
     """How one offer compares with the others."""
 

@@ -12,6 +12,7 @@ import numpy as np
 from swarmfill.outer import buffers
 from swarmfill.outer.excuses import Excuse
 from swarmfill.outer.header import Entry
+from swarmfill.outer.judging import would_defer
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Claim, History, Offered
@@ -77,6 +78,9 @@ class Staged(Generic[T]):
     """How far the buffers in this sync's window have moved."""
     offer: Offer[T] | None = None
     clipped_to: float = 0.0
+    is_hasty: bool | None = None
+    """Whether the screening is expected to defer its offer. That is decided once, since an offer
+    that is withdrawn has its sum made again."""
 
     @property
     def encoded(self) -> bool:
@@ -107,22 +111,25 @@ class Offers(Generic[T]):
     def forecast(self, sync: int, staged: Staged[T]) -> tuple[Rows | None, float]:
         """The rows and weight that `make` will give if the offers stay plain."""
         offer, synced = self.encode(sync, staged), self._synced
-        if not (offer and self.are_plain) or staged.spoiled:
+        if not (offer and self.are_plain) or staged.spoiled or self._is_hasty(staged, offer):
             return None, 0.0
         buffers.write_rows(synced.buffer_rows(offer.rows, sync), staged.moves, synced.bits)
         return offer.rows, self._weight(staged.work)
 
-    def make(self, sync: int, staged: Staged[T] | None) -> tuple[Entry, Rows | None]:
-        """Returns the header's entry for that sync, and the rows to send for it, if any."""
+    def make(self, sync: int, staged: Staged[T] | None, is_last: bool) -> tuple[Entry, Rows | None]:
+        """Returns the header's entry for that sync, and the rows to send for it, if any.
+
+        If it `is_last`, the trainer rests or drains, so no further step can join the offer.
+        """
         part, memory = self._schedule.part(sync), self._synced.memory
         offer = self.encode(sync, staged) if staged else None
         if not (staged and offer) or staged.spoiled:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
-        steps = min(work.moves, _MOST_ROUNDS_EXCUSED * self._schedule.inner_steps)
-        claim = self._history.claim(part, Offered(offer.size, steps), work.excuse.size)
+        claim = self._history.claim(part, self._offered(offer, work), work.excuse.size)
         held, deferred = memory.holds(self._name, claim.life), memory.defers(self._name, claim.life)
         self.are_plain &= not (held or deferred)
+        deferred = deferred or (not is_last and self._is_hasty(staged, offer))
         if offer.size and (deferred or (held and self._dealt)):
             return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
@@ -143,6 +150,18 @@ class Offers(Generic[T]):
         if staged.copy:
             staged.offer, staged.copy = self._quantize(sync, staged.copy), None
         return None if self._synced.seals.damaged else staged.offer
+
+    def _offered(self, offer: Offer[T], work: Work) -> Offered:
+        steps = min(work.moves, _MOST_ROUNDS_EXCUSED * self._schedule.inner_steps)
+        return Offered(offer.size, steps)
+
+    def _is_hasty(self, staged: Staged[T], offer: Offer[T]) -> bool:
+        if staged.is_hasty is None:
+            part, offered = self._schedule.part(offer.sync), self._offered(offer, staged.work)
+            claim = self._history.claim(part, None, staged.work.excuse.size)
+            claim = claim._replace(offer=offered, largest=max(claim.largest, offered), sent=True)
+            staged.is_hasty = would_defer(self._synced.memory, part, self._name, claim, self._dealt)
+        return staged.is_hasty
 
     def _finish_rows(self, staged: Staged[T], offer: Offer[T], claim: Claim, held: bool) -> Claim:
         """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""

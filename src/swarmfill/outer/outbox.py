@@ -190,10 +190,10 @@ class Outbox(Generic[T]):
         them is not finite. It takes long and changes nothing here, so it need not wait its turn.
         """
         entries, made, spoiled = list[Entry](), list[tuple[Rows | None, float]](), False
-        offers.are_plain = True
+        offers.are_plain, is_last = True, resting or header.draining
         for at, (sync, staged) in enumerate(copies.items()):
             # With a sampler, the lease ends at the first offer that is not finite.
-            entry, rows = offers.make(sync, None if spoiled and self.lease else staged)
+            entry, rows = offers.make(sync, None if spoiled and self.lease else staged, is_last)
             if staged and staged.offer and not self._outer.seals.damaged:
                 spoiled |= staged.spoiled
                 header = header._replace(spoiled=spoiled)
