@@ -1,0 +1,102 @@
+"""Faults whose cost outlasts them, in the simulator. journal/fixed-roles.md is the plan for all."""
+
+import itertools
+import random
+
+import pytest
+
+from benchmarks.group import fault_pairs, fault_table
+from benchmarks.group.streamed.run import streaming
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
+from swarmfill.outer.screening import Memory
+
+
+def known(entry):
+    reason = f"journal/bugs/{entry}"
+    return pytest.mark.xfail(reason=reason, strict=False, raises=(AssertionError, Violation))
+
+
+def run(regions, sync_bytes=300_000):
+    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate(regions)]
+    return streaming(hosts, sync_bytes, 33, 0)
+
+
+def give_links(world, times_needed):
+    gbps = times_needed * fault_table.needed_gbps(world)
+    fault_table.throttle(world, dict.fromkeys(world.workers, gbps))
+
+
+def syncs_in(world, seconds):
+    before = len(world.ledger.contributors)
+    world.timeline.run(seconds)
+    return [names for _, names in world.ledger.contributors[before:]]
+
+
+@known("short-outage-collapses-the-syncs.md")
+def test_an_outage_costs_no_owner_its_stripes():
+    with run("abcabca") as world:
+        give_links(world, 2.8)
+        world.timeline.run(8)
+        world.cut(world.workers, world.workers)
+        world.timeline.run(15)
+        world.heal()
+        chance, blocked = random.Random(1), world.network.blocked
+        for pair in itertools.permutations(world.workers, 2):  # Each stream is in TCP's back-off.
+            blocked.add(pair)
+            world.timeline.later(chance.uniform(0, 6), blocked.discard, pair)
+        world.timeline.run(6 + fault_pairs.BACK_S)
+        fault_pairs.require_back(world, {*world.workers})
+        leader = world.workers[fault_table.leader(world)]
+        assert not any(leader.node.context.last_plan[0].unfit)
+
+
+@known("slow-route-drives-a-region-out.md")
+def test_a_slow_route_is_avoided_like_a_cut_one():
+    with run("abcabca") as world:
+        world.timeline.run(5)
+        network, free_at = world.network, {}
+        rate, stream_s = 0.1 * world.sync_bytes / 0.4 / network.scale, network.stream_s
+
+        def slowed(a, b, size):
+            usual_s, now = stream_s(a, b, size), world.timeline.now
+            if usual_s is None or {network.hosts[a].region, network.hosts[b].region} != {*"ab"}:
+                return usual_s
+            free_at[a, b] = max(free_at.get((a, b), 0), now) + size / rate
+            return max(usual_s, free_at[a, b] - now)
+
+        network.stream_s = slowed
+        world.timeline.run(15)
+        syncs = syncs_in(world, 10)
+        assert len(syncs) > 20 and all(each == world.workers.keys() for each in syncs)
+
+
+@known("cut-worker-stays-out.md")
+def test_a_worker_with_small_offers_counts_soon_after_its_cut():
+    with run("abcab", sync_bytes=100_000) as world:
+        world.timeline.run(5)
+        world.cut(["w2"], world.workers)
+        world.timeline.run(12)
+        world.heal()
+        assert any("w2" in names for names in syncs_in(world, 12))
+
+
+@known("starved-members-set-the-pace.md")
+def test_short_stops_that_wander_cost_a_tenth_of_the_pace_at_most():
+    with run("abcd" * 3) as world:
+        give_links(world, 4.4)
+        world.timeline.run(6)
+        chance, names = random.Random(0), sorted(world.workers.keys() - {"w0"})
+        for burst in range(8):
+            for name, second in itertools.product(chance.sample(names, 2), range(4)):
+                world.timeline.later(4 * burst + second, world.pause, name, 0.8)
+        assert len(syncs_in(world, 32)) >= 0.9 * 32 / 0.4
+
+
+@known("each-sync-pays-for-all-parts.md")
+def test_the_plain_values_that_a_sync_encodes_do_not_grow_with_the_parts():
+    def count(value):
+        values = value.values() if isinstance(value, dict) else value
+        return sum(map(count, values)) if isinstance(value, dict | list) else 1
+
+    assert count(Memory.of(1000).plain()) <= 1.5 * count(Memory.of(100).plain())
