@@ -271,3 +271,13 @@ def test_a_large_group_waits_less_for_a_lagging_member(monkeypatch, most_directl
     group = GroupStatus("voter", Traffic(), members=members)
     asyncio.run(gathering.gather(SimpleNamespace(group=group), None))
     assert (patience["voter"], patience["lagging"]) == (2.0, expected_s)
+
+
+@pytest.mark.parametrize(("voting", "warns"), [("abc", True), ("abcde", False)])
+def test_the_page_says_how_many_deaths_are_survived_if_slow_links_have_cost_votes(voting, warns):
+    status = status_of(report_of("a"), "abcde", slow_links=("d", "e"))
+    replace = msgspec.structs.replace
+    members = tuple(replace(each, voter=each.name in voting) for each in status.group.members)
+    seen = overview(replace(status, group=replace(status.group, members=members)), {})
+    said = "survives the death of only 1 of its 3 voters, since the updates do not reach d, e"
+    assert (said in page(seen)) == warns and ("survives" in page(seen)) == warns

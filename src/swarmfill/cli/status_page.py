@@ -12,6 +12,7 @@ from rich.table import Table
 
 from swarmfill.cli.options import plain
 from swarmfill.group.events import Stage
+from swarmfill.group.leader import voters
 from swarmfill.group.members.change_log import REASONS
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.ops.overview import Overview, Sum
@@ -76,6 +77,7 @@ def _facts(seen: Overview) -> Table:
         ("revoked", ", ".join(seen.revoked), ""),
         ("warning", expiry_warning(first_to_end, first_end_s, time.time()), "yellow"),
         ("warning", _weakness(group), "yellow"),
+        ("warning", _lost_seats(group), "yellow"),
     ]:
         if text:
             facts.add_row(plain(label), plain(text, style))
@@ -108,6 +110,20 @@ def _weakness(group: GroupStatus) -> str:
     alone = sum(not member.undialable for member in group.members) == 1
     why = "member that all the others can dial" if alone else "voter"
     return f"{group.single_point} is a single point of failure: it is the only {why}."
+
+
+def _lost_seats(group: GroupStatus) -> str:
+    stable = [each for each in group.members if each.stable]
+    voting = [each for each in group.members if each.voter]
+    are_stable = len(stable) >= voters.LEAST_STABLE and all(each.stable for each in voting)
+    pool = stable if are_stable else group.members
+    slow = [each.name for each in pool if each.name in group.slow_links and not each.voter]
+    if not slow or len(voting) >= voters.seats(len(pool)):
+        return ""
+    return (
+        f"The run survives the death of only {(len(voting) - 1) // 2} of its {len(voting)} voters, "
+        f"since the updates do not reach {', '.join(slow)} in time."
+    )
 
 
 def _labs(seen: Overview) -> Table | None:

@@ -264,6 +264,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """To a voter: the voters and heads that the sender watches and does not reach."""
     holds: Ballot = NO_BALLOT
     """The ballot of the proposal that the sender holds."""
+    holders: Ranks = b""
+    """Sent upward, if its update `is_scarce`: the ranks at or below the sender that hold it."""
     receipt: Receipt = Receipt.NOTHING
     merged: bool = False
     """As the receiver's parent, the sender needs nothing more from it."""

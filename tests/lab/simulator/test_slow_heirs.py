@@ -100,6 +100,22 @@ def test_a_sum_that_has_stalled_is_not_confirmed_before_it_has_spread(regions, a
     check_inheritance(world, heirs)
 
 
+def test_a_sum_that_has_stalled_is_confirmed_once_two_thirds_hold_it():
+    """One copy takes 16 s, and the other ten times as long."""
+    world = group("aaabb", striped=True, update_bytes=4_000_000)
+    take_steps(world, 8)
+    next_step(world)
+    step, others, heirs = view(world).step, [*world.workers][:3], [*world.workers][3:]
+    world.fault("some streams", "fail")
+    world.network.blocked |= {pair for a in others for b in heirs for pair in ((a, b), (b, a))}
+    slow_down(world, ["w4"], 0.0002)
+    slow_down(world, ["w3"], 0.002)
+    world.timeline.run(20)
+    assert view(world).step == step
+    world.timeline.run(40)
+    assert view(world).step > step
+
+
 @pytest.mark.parametrize("silent", [False, True])
 def test_dead_voters_are_replaced_while_an_update_spreads(silent):
     world = with_full_downlinks("abcde", ["w3", "w4"])

@@ -49,8 +49,9 @@ def test_thin_uplinks_cost_no_votes(regions, slow):
     ("gbps", "job"),
     [
         (0.03, {"update_bytes": 2 << 20, "step_s": 0.8}),
+        (0.4, {"striped": True, "update_bytes": 100 << 20, "step_s": 1.0}),
     ],
-    ids=["it keeps up"],
+    ids=["it keeps up", "it falls behind"],
 )
 def test_five_survive_two_deaths_while_one_rests(gbps, job):
     take_steps(world := group("aaaaa", **job), 12)

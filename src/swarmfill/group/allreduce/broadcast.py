@@ -46,6 +46,17 @@ def unreached(context: Context, proposal: Proposal, direct: Collection[str] = ()
     ]
 
 
+def scarce_holders(context: Context, proposal: Proposal | None) -> int:
+    """The ranks that are known here to hold its update, if that `is_scarce`."""
+    if not (proposal and proposal.record.update and proposal.record.update.is_scarce):
+        return 0
+    found = context.topology.mask(context.me.name) if context.ranked else 0
+    for peer in context.peers.table.values():
+        if (peer.state.index, peer.gossip.holds) == (context.view.index, proposal.ballot):
+            found |= int.from_bytes(peer.gossip.holders, "little")
+    return found & context.active
+
+
 def _receivers(context: Context, ballot: Ballot, direct: Iterable[str]) -> list[str]:
     """The far members come first: their copies take longest."""
     adopted = (

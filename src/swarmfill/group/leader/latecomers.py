@@ -119,15 +119,15 @@ class Latecomers:
         context = self._context
         view, me = context.view, context.me.name
         has_room = not context.ranked or len(view.resting) < self.most_resting()
-        if me in missed and me not in view.slow_links and self.may_rest(me) and has_room:
-            return view.slow_links | {me: True}  # That record has another leader.
+        if me in missed and me not in view.slow_links and self.may_rest(me):
+            return view.slow_links | {me: has_room}  # That record has another leader.
         is_needed = len(view.resting) > self.most_resting()
         if view.resting and (is_stuck or is_needed or not all(map(self.may_rest, view.resting))):
             return dict.fromkeys(view.slow_links, False)
         return view.slow_links
 
-    def is_stuck(self, unruled_s: float) -> bool:
-        return unruled_s > _NEEDED_S + 3 * self._context.last_step_s
+    def is_stuck(self, waited_s: float) -> bool:
+        return waited_s > _NEEDED_S + 3 * self._context.last_step_s
 
     def after_sum(self, step: Lateness) -> dict[str, bool]:
         """The view's next `slow_links`, after a step that has values."""

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import functools
 
+from swarmfill.group import bits
+from swarmfill.group.allreduce.broadcast import scarce_holders
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import HEARTBEAT_S, Peer
@@ -174,6 +176,7 @@ class Heartbeats:
             deaf=context.peers.deaf_to(peer),
             unheard=tuple(name for name in watched if not context.trusts(name)),
             holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
+            holders=bits.pack(scarce_holders(context, replica.proposal)) if upward else b"",
             receipt=replica.round.receipt(peer.name),
             merged=replica.round.merged(peer.name),
             ready=ready,

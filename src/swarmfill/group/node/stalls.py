@@ -134,6 +134,9 @@ class Stalls:
         told = informant.state if informant and informant.state.step <= view.step else None
         if told and told.stalled and not (context.voter and told.cause == "majority"):
             return Stalled(told.stalled, told.cause)
+        if context.voter and (step := _step_of_waiting_voters(context)) > view.step:
+            reason = f"step {step + 1} is overdue, and may need the vote of {context.me.name}"
+            return self._stopped("waiting", f"{reason}, which is still catching up")
         waited_s = now - self._stepped_at - (0 if office else _STALL_S)
         if not view.started and waited_s > _OVERDUE_S:
             reason = f"the run has {view.worker_count} of its {view.founding_size} founding members"
@@ -164,6 +167,13 @@ class Stalls:
                 f"the recovered run. In its own, {reason}"
             )
         return Stalled(reason[:1000], cause, is_forlorn)
+
+
+def _step_of_waiting_voters(context: Context) -> int:
+    """A voter that replays the steps which it has missed sees no stall of its own."""
+    peers = (p for p in context.peers.table.values() if p.state.cause == "waiting")
+    voting = (p for p in peers if p.name in context.view.voters and context.peers.hears(p))
+    return max((peer.state.step for peer in voting), default=-1)
 
 
 def _is_forlorn(context: Context, searched_s: float) -> bool:

@@ -11,6 +11,7 @@ from swarmfill.group.allreduce.broadcast import (
     is_striped,
     newcomers,
     relay,
+    scarce_holders,
     spreads_first,
     unreached,
 )
@@ -72,7 +73,12 @@ class LogReplica:
         """For the leader: those whom its proposal waits for, or members below them."""
         if not (self.office and self.proposal and self.agreement.is_spreading):
             return []
-        return unreached(self._context, self.proposal, self.office.inquiry.direct)
+        context = self._context
+        if holders := scarce_holders(context, self.proposal):
+            lacking = context.active & ~holders
+            if lacking.bit_count() <= len(context.view.ranked) // 3:
+                return []  # Two thirds hold it, as they do any other total when it is proposed.
+        return unreached(context, self.proposal, self.office.inquiry.direct)
 
     def upstream(self) -> str | None:
         """Whom proposals come from, if anybody."""
