@@ -309,10 +309,10 @@ def flips_before_the_model_is_loaded(trainer):
     """The load has verified the part by then, and the other three will be offered first."""
     replica, take_load = trainer.replica, trainer.replica._take_load
 
-    def flipping():
+    def flipping(*arguments):
         replica._take_load = take_load
         trainer.flip(WEIGHTS, PARTS - 1)
-        take_load()
+        take_load(*arguments)
 
     replica._take_load = flipping
 

@@ -1,5 +1,7 @@
 """When a DiLoCo run counts as stalled."""
 
+import itertools
+
 from swarmfill.outer.header import Header
 from swarmfill.outer.progress import Progress
 
@@ -24,3 +26,23 @@ def test_a_run_whose_only_working_trainer_is_held_has_stalled():
     progress, timings = Progress(), {"a": Header(hung=True), "b": Header(step_s=0.4)}
     seen = [progress.heard(now, now, False, timings, held={"b"}) for now in range(20)]
     assert not seen[5].stalled and "held back" in seen[-1].stalled
+
+
+def stall_after(*series):
+    """Each trainer's headers repeat, and nothing counts for a minute."""
+    progress, own = Progress(), [itertools.cycle(each) for each in series]
+    progress.heard(0, 1, True, {"a": Header(step_s=0.4)})
+    for now in range(1, 60):
+        seen = progress.heard(now, now + 1, False, dict(zip("ab", map(next, own), strict=False)))
+    return seen.stalled
+
+
+def test_a_run_in_which_nobody_has_a_batch_has_stalled():
+    assert "no trainer has a batch" in stall_after([Header(rests=True)], [Header(hung=True)])
+    assert not stall_after([Header(rests=True)], [Header()])
+
+
+def test_so_has_one_in_which_no_gradient_is_finite():
+    """The commit after a ruin has no gradient at all, since it has lost its lease."""
+    assert "finite" in stall_after([Header(spoiled=True), Header()])
+    assert not stall_after([Header(spoiled=True), *[Header(pending=True)] * 20])

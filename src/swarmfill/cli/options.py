@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -63,6 +64,16 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 
 def echo_json(value: object) -> None:
     click.echo(msgspec.json.encode(value))
+
+
+def spelled_out(value: Any) -> Any:
+    """JSON has no number that is not finite, and its null would pass for an unknown figure."""
+    value = msgspec.to_builtins(value)
+    if isinstance(value, dict):
+        return {key: spelled_out(each) for key, each in value.items()}
+    if isinstance(value, list | tuple):
+        return [*map(spelled_out, value)]
+    return str(value) if isinstance(value, float) and not math.isfinite(value) else value
 
 
 def plain(text: str, style: str = "") -> Text:

@@ -68,6 +68,7 @@ def revoke(config: Config, name: str, folder: Path, yes: bool, absent: bool) -> 
     outcome = asyncio.run(revoking.spread(signed, seen, credentials))
     known = {*outcome.known, *(str(Subject.of(each.subject)) for each in signer.signed())}
     known.update(each.name for status in seen.values() for each in status.group.departures)
+    known.update(*(status.report.observers for status in seen.values() if status.report))
     # It is revoked all the same, since a worker that another authority signed may be away.
     unknown = not (absent or revoking.matches(entry.name, known))
     # So that `pull` and `recover` carry it into a new run.

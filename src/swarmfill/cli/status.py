@@ -14,7 +14,7 @@ from rich.console import Console, RenderableType
 from rich.live import Live
 
 from swarmfill.cli import status_page
-from swarmfill.cli.options import echo_json, json_option, plain, talks_to_group
+from swarmfill.cli.options import echo_json, json_option, plain, spelled_out, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.credentials import Credentials
@@ -40,7 +40,7 @@ def status(config: Config, watch: bool, as_json: bool) -> None:
     console = Console()
     if not console.is_terminal:
         console.width = _PIPED_WIDTH
-    show = echo_json if as_json else lambda seen: console.print(_render(seen))
+    show = _echo_json if as_json else lambda seen: console.print(_render(seen))
     if not watch:
         show(overview(answer, *asyncio.run(gather(answer, credentials))))
         raise SystemExit(3 if answer.group.stalled or not answer.group.run else 0)
@@ -76,6 +76,10 @@ def _watch(last: Status, config: Config, creds: Credentials) -> Iterator[Status 
             yield last
         except SwarmfillError as error:
             yield Unreachable(str(error))
+
+
+def _echo_json(seen: Overview | Unreachable) -> None:
+    echo_json(spelled_out(seen))
 
 
 def _render(seen: Overview | Unreachable) -> RenderableType:

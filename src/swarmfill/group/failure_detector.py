@@ -61,6 +61,8 @@ class Peer:
         self.deaf_since: float | None = None
         self.state, self.gossip = _NO_PEER_STATE, _NO_GOSSIP
         self.heartbeat_at = self.echo = 0.0
+        self.reported_at = -math.inf
+        """When its last heartbeat came. Other bytes may go on long after that."""
         self.ready_at = now
         """For a learner: when it last held a verified state and kept up, or else was met."""
         self.told: PeerState | None = None
@@ -102,7 +104,7 @@ class Peer:
         if heartbeat.at <= self.heartbeat_at:
             return False
         news = heartbeat.state != self.state
-        self.heartbeat_at, self.echo = heartbeat.at, heartbeat.echo
+        self.heartbeat_at, self.echo, self.reported_at = heartbeat.at, heartbeat.echo, now
         self.state, self.gossip = heartbeat.state, heartbeat.gossip
         self.ready_at = now if heartbeat.gossip.ready else self.ready_at
         if heartbeat.gossip.deaf is not None:
@@ -181,6 +183,10 @@ class Peers:
     def hears(self, peer: Peer) -> bool:
         """Bytes have arrived lately."""
         return self._clock.now - peer.heard_at <= self._patience_s(peer)
+
+    def reports(self, peer: Peer) -> bool:
+        """Its `state` and `gossip` are recent."""
+        return self._clock.now - peer.reported_at <= self._patience_s(peer)
 
     def is_sending(self, peer: Peer) -> bool:
         """A payload's bytes have arrived lately."""

@@ -118,6 +118,7 @@ class Admin:
         if trainer.stalled and not group.stalled:
             group = msgspec.structs.replace(group, stalled=trainer.stalled, stall_cause="waiting")
         ready = {each.name for each in group.learners if each.unready_s is None}
+        pulling = {*donor.joins}.difference(observers(self._credentials))
         return wire.Status(
             self._credentials.name,
             self._credentials.identity.expires_at_s,
@@ -126,7 +127,7 @@ class Admin:
             donor,
             trainer.figures,
             this_host(self._port),
-            tuple(sorted({*donor.joins, *(each.name for each in group.learners)} - ready)),
+            tuple(sorted({*pulling, *(each.name for each in group.learners)} - ready)),
             tuple(sorted({*ready, *(each.name for each in group.members if each.standby)})),
             self._unit,
             budget_bytes=self._config.snapshot_budget_bytes,

@@ -45,9 +45,15 @@ class _LogToTrainer(logging.Handler):
         if self._trainer.sent_bytes > self._sent_bytes:
             self._sent_bytes, self._unread_bytes = self._trainer.sent_bytes, 0
         if self._unread_bytes < _MAX_UNREAD_LOG_BYTES and not self._loop.is_closed():
+            record.msg, record.args = _printable(record.getMessage()), None
             logged = pipe.Logged(record.name, record.levelno, self.format(record))
             self._unread_bytes += len(logged.text)
             self._loop.call_soon_threadsafe(self._trainer.send, logged)
+
+
+def _printable(text: str) -> str:
+    """Other labs choose some of the words, such as their regions."""
+    return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in text)
 
 
 async def _await_command(commands: io.BufferedReader, trainer_pid: int) -> Any:

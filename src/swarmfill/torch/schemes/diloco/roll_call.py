@@ -52,6 +52,10 @@ class Answer(NamedTuple):
     recipe: Recipe | None = None
     """Its own, if that is to replace the run's."""
 
+    @property
+    def rests(self) -> bool:
+        return self.resting
+
 
 def length(steps: int, inner_steps: int) -> int:
     """Of the round after so many steps. It ends on a multiple, also after a restore."""
