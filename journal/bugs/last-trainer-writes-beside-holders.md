@@ -8,6 +8,6 @@ Subject: Operators. Rank 4. Fixed.
 
 **Cause.** The count of members leaves the stable standbys out.
 
-**Fix.** Any other proven member is company. The file is written if the holders go too.
+**Fix.** They count as company. The file is written if the holders go too.
 
 **Test.** `tests/worker/keeping/test_rules.py::test_the_last_trainer_needs_no_file_while_a_holder_stays`

@@ -86,9 +86,8 @@ class Bench:
         return self
 
     def stand(self, members, run=RUN, holders=0):
-        sole = {1: self.life.name, 2: "b"}.get(members + holders, "")
         self.life.standing = events.Standing(
-            run, self.life.step, "mean", True, True, 0, members, members, sole_proven_member=sole
+            run, self.life.step, "mean", True, True, 0, members, members, stable_standbys=holders
         )
 
     def save(self):

@@ -186,6 +186,7 @@ class Delivery:
             split=view.split,
             handover=view.handover,
             descent=view.descent,
+            stable_standbys=len(standbys),
             senior_missed=view.senior_missed,
             sole_proven_member=_sole_proven_member(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

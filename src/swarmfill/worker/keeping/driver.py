@@ -79,12 +79,12 @@ class Driver:
         while True:
             notices = heard.count
             # A copy would take the disk's time from a last save.
-            keeps_up &= not (is_last or notices > heard.answered)
+            keeps_up &= not (is_pressed := is_last or notices > heard.answered)
             try:
                 with self.watch.waiting(_HELD_UP) as note_piece:
                     if isinstance(path, Path) and backup.shares_first_disk(path):  # It may block.
                         self.watch.overlook()  # A rescue file would only make that disk slower.
-                    placed = self._saver.save_checkpoint(path, stalled, keeps_up, note_piece)
+                    placed = self._saver.save_checkpoint(path, stalled, keeps_up, note_piece, is_pressed)
             except Exception as error:
                 self._keeper.save_failed()
                 self._saver.note_deleted(path)  # An earlier save of this step may be gone too.

@@ -310,10 +310,9 @@ class Keeper:
 
     @property
     def _has_company(self) -> bool:
-        """A stable standby, such as a holder, counts once its copy is proven."""
-        if not (standing := self._life.standing):
-            return False
-        return standing.members > 1 or standing.sole_proven_member != self._life.name
+        """A holder cannot train, but it keeps the state as well as a trainer does."""
+        standing = self._life.standing
+        return bool(standing and standing.members + standing.stable_standbys > 1)
 
     def is_due(self, now: float, faces_suspect: Callable[[], bool]) -> bool:
         """Whether `review` has a file to write or to delete."""
