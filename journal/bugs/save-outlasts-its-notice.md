@@ -17,7 +17,7 @@ Having each worker write a share would need a new format, and would fail if any 
 the state holds. No program puts that step on that disk in time. To write each step before it is confirmed would hold training to the disk's pace.
 
 The same holds for a group of any size that goes all at once, if the storage which outlasts its machines takes fewer bytes during the notice than
-the state holds. Shares do not change that count. They would narrow the limit where each worker has a path of its own to the storage. So would a
-single writer where all share one path, since today each writes the whole state. Neither was built. A holder on a machine that stays needs no notice.
+the state holds. Shares do not change that count. They would narrow the limit where each worker has a path of its own to the storage. That was not built.
+Where all share one file, [only three write each step](../last-saves.md). A holder on a machine that stays needs no notice.
 
 **Test.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole`.

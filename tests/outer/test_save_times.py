@@ -8,8 +8,10 @@ import pytest
 import torch
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.outer.save_times import Rest, SaveTimes
 from swarmfill.torch import StreamingDiLoCo
+from tests.cli.site import eventually
 from tests.outer.holding import Model, Run
 from tests.torch.conftest import one_thread as one_thread
 
@@ -40,6 +42,33 @@ def test_a_failed_save_is_tried_again_ever_more_slowly():
     assert tries == [0, 5, 15, 35, 65, 95]
 
 
+def saved_in(file):
+    with contextlib.suppress(swarmfill.SwarmfillError):
+        return checkpoint.read(file, "read")[0]
+
+
+@pytest.mark.parametrize("since", ["deleted", "damaged", "revoked"])
+def test_a_holder_saves_when_the_last_trainer_goes_and_again_if_it_must(run, since):
+    founder, file = run.trainer("w0"), run.folder / "run.safetensors"
+    holder = run.holder("h0", "w0", "--checkpoint", file, stable=True)
+    assert holder.stdout.readline() == f"Saved {file}.\n"
+    founder.train()
+    founder.leave()
+    step = founder.worker.core.step
+    eventually(lambda: saved_in(file).step >= step)
+    if since == "revoked":
+        assert not run.command(
+            "revoke", "w2", "h0", f"--authority={run.folder}/authority", "--absent", "-y"
+        ).exit_code
+    elif since == "damaged":
+        file.write_bytes(file.read_bytes()[:-8] + b"damaged!")
+    else:
+        file.unlink()
+    holder.terminate()
+    assert not holder.wait()
+    assert saved_in(file).step >= step and len(saved_in(file).revocations) == (since == "revoked")
+
+
 @contextlib.contextmanager
 def short_run(run, begun):
     """Its trainer stays in the group after the data has ended."""
@@ -65,6 +94,16 @@ def short_run(run, begun):
     finally:
         begun.set(), may_go.set()
         thread.join()
+
+
+def test_a_holder_saves_when_the_data_ends(run):
+    file, begun = run.folder / "run.safetensors", threading.Event()
+    with short_run(run, begun) as finished:
+        holder = run.holder("h0", "w0", "--checkpoint", file)
+        assert holder.stdout.readline() == f"Saved {file}.\n"
+        first = saved_in(file).step
+        begun.set(), finished()
+        eventually(lambda: saved_in(file).step > first)
 
 
 def test_only_the_finished_weights_bear_a_runs_last_step(run):

@@ -19,13 +19,12 @@ from swarmfill.errors import ConfigError, HandedOver, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Act
 from swarmfill.outer.holder import Holder
+from swarmfill.outer.save_times import SaveTimes
 
 log = logging.getLogger(__name__)
 
 EVERY_S = 1800
 _LOOK_EVERY_S = 0.1
-_FIRST_RETRY_S = 5
-"""The pause after a failed checkpoint. It doubles each time, up to the usual one."""
 
 
 @click.command()
@@ -34,8 +33,8 @@ _FIRST_RETRY_S = 5
     "--checkpoint",
     metavar="FILE",
     type=Place(dir_okay=False, readable=False, path_type=Path),
-    help="Save the state to this file or bucket's URL at an interval, at a handover, and when "
-    "stopped.",
+    help="Save the state to this file or bucket's URL at an interval, when the data ends or the "
+    "last trainer goes, at a handover, and when stopped.",
 )
 @click.option(
     "--every",
@@ -86,32 +85,37 @@ def _hold(
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, stop)
         click.echo(f"Holding {decimal(holder.report.state_bytes)} from group step {holder.step}.")
-        saved_step, due_at, retry_s = None, time.monotonic(), _FIRST_RETRY_S
+        times = SaveTimes(every_s or EVERY_S)
         while not stops:
-            if checkpoint and time.monotonic() >= due_at and (step := holder.step) != saved_step:
-                pause_s = every_s or EVERY_S
+            if checkpoint and times.is_due(time.monotonic(), holder.rest):
                 try:
-                    _save(holder, checkpoint)
-                    saved_step, retry_s = step, _FIRST_RETRY_S
+                    _save_unless_stored(holder, checkpoint)
+                    times.saved(time.monotonic())
                 except (SwarmfillError, OSError) as error:  # The copy in memory may be the last.
                     log.error("No checkpoint was saved, and the holder goes on: %s", error)
-                    pause_s = min(pause_s, retry_s)
-                    retry_s = 2 * pause_s
-                due_at = time.monotonic() + pause_s
+                    times.failed(time.monotonic())
             holder.wait(_LOOK_EVERY_S)
         if checkpoint:
-            _save_last(holder, checkpoint, saved_step)
+            _save_last(holder, checkpoint)
 
 
-def _save_last(holder: Holder, checkpoint: Location, saved_step: int | None) -> None:
+def _save_last(holder: Holder, checkpoint: Location) -> None:
     """It saves once more if the last trainer goes meanwhile, after steps that the file lacks."""
     holder.catch_up()
+    saved_step = None
     while (step := holder.step) != saved_step:
-        _save(holder, checkpoint, is_last=True)
+        _save_unless_stored(holder, checkpoint, is_last=True)
         saved_step = step
         if holder.has_trainers:
             return
         holder.catch_up()
+
+
+def _save_unless_stored(holder: Holder, checkpoint: Location, is_last: bool = False) -> None:
+    if holder.is_stored(checkpoint):
+        log.info("%s has this holder's state already.", checkpoint)
+    else:
+        _save(holder, checkpoint, is_last)
 
 
 def _save_at_handover(checkpoint: Location | None, holder: Holder) -> None:

@@ -19,6 +19,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.roles import Role
 from swarmfill.outer.held_state import HeldState
 from swarmfill.outer.progress import Progress
+from swarmfill.outer.save_times import Rest
 from swarmfill.start import calls, notes, rules
 from swarmfill.start.actions import Start
 from swarmfill.start.runner import Means
@@ -51,6 +52,7 @@ class Holder:
         """`on_handover` runs on that thread, and may `save` the step at which the run has ended."""
         self._progress, self._on_handover = Progress(), on_handover
         self._failure: BaseException | None = None
+        self._is_done = False
         credentials = Credentials.load(config.credentials)
         if observes := credentials.role is Role.OBSERVER:
             config = dataclasses.replace(config, stable=False, handover_folder=None)
@@ -113,6 +115,22 @@ class Holder:
             self.wait(0)
             raise
 
+    def is_stored(self, path: Location) -> bool:
+        """Whether the checkpoint there is whole, and a save would add nothing to it."""
+        try:
+            return self._engine.is_stored(path)
+        except WorkerClosed:
+            self.wait(0)
+            raise
+
+    @property
+    def rest(self) -> Rest:
+        """Trainers that have died stay in the view of a group that has lost its majority."""
+        life = self._engine.life
+        has_no_rank = (standing := life.standing) and not standing.has_trainers
+        is_alone = has_no_rank or (life.stalled and not self.has_trainers)
+        return Rest(self._is_done, life.step if is_alone else None)
+
     @property
     def has_trainers(self) -> bool:
         copies = self._engine.sidecar.copies()
@@ -165,6 +183,7 @@ class Holder:
     def _apply(self, update: Update) -> None:
         outcome, held = self.state.apply(update), self.state.outer.memory.held
         trained, now = bool(outcome.contributors), time.monotonic()
+        self._is_done = outcome.finished or (self._is_done and not trained)
         trainers = self._progress.heard(now, update.step, trained, outcome.headers, held)
         self._engine.sidecar.tell(trainers)
 

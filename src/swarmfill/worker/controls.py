@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
+from swarmfill.checkpoint.locations import Location
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import WorkerClosed
 from swarmfill.group import events
@@ -135,6 +136,10 @@ class Controls:
     def is_noticed(self) -> bool:
         """Whether a notice has come, and no save has followed."""
         return self._engine.notice.is_unanswered
+
+    def save_after_notice(self, path: Location) -> None:
+        """Has the worker save there as it closes, however that comes about, if it `is_noticed`."""
+        self._engine.last_place = path
 
     def ends_idling(self, idle_since: float) -> bool:
         """Whether a trainer that has no batch must give its program the turn, once for a notice."""

@@ -187,6 +187,7 @@ class Delivery:
             handover=view.handover,
             descent=view.descent,
             stable_standbys=len(standbys),
+            has_trainers=bool(view.ranked),
             senior_missed=view.senior_missed,
             sole_proven_member=_sole_proven_member(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import torch
 import torch.distributed as dist
 
+from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config, require_whole
 from swarmfill.data import length
 from swarmfill.data.sampler import Sampler
@@ -25,7 +26,7 @@ from swarmfill.torch.connectors import first_rank
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
 from swarmfill.torch.state.names import peeled
-from swarmfill.worker import api, orders
+from swarmfill.worker import api, notice, orders
 
 log = logging.getLogger(__name__)
 
@@ -177,7 +178,7 @@ class Swarm:
                 "The model is not spread over all ranks of this worker. Nothing was started. Use "
                 "FSDP2 or DDP, and no pipeline stages."
             )
-        with self._entered(replica) as self.worker, _noting(self._noticed):
+        with self._living(replica) as self.worker:
             self._compare_with_run(plan)
             name, step, address = self.worker.name, self.worker.step, self.worker.address
             if self._leads:
@@ -190,8 +191,6 @@ class Swarm:
                 self._save()
             else:
                 self.save(_LAST_WRITERS)
-        if self._noticed.is_set():
-            raise SystemExit
         self.writes = first_rank.answer(
             lambda: replica.closer == name if replica.closer else is_first
         )
@@ -225,6 +224,26 @@ class Swarm:
             raise
         except (SwarmfillError, OSError) as error:
             log.error("No checkpoint was saved, and this worker goes on: %s", error)
+
+    @contextlib.contextmanager
+    def _living(self, replica: StreamingDiLoCo) -> Iterator[Worker]:
+        """After a SIGTERM, which also kills the tool's loaders, any error is only a way out.
+
+        The first rank's worker then saves as it closes, for which it needs no other rank.
+        """
+        worker = self._entered(replica)
+        controls = worker.core.controls if self._leads and self._saves else None
+        try:
+            with worker, _noting(self._noticed):
+                if controls:
+                    controls.save_after_notice(locate(self.checkpoint))
+                yield worker
+        except Exception:
+            if not self._noticed.is_set() or (controls and controls.is_noticed):
+                raise
+            log.warning("An error has ended the training after a SIGTERM.", exc_info=True)
+        if self._noticed.is_set():
+            raise SystemExit
 
     def _save(self) -> None:
         if self._saves and (saved := self.worker.save(self.checkpoint)) and self._leads:
@@ -305,4 +324,6 @@ def _noting(noticed: threading.Event) -> Iterator[None]:
     try:
         yield
     finally:
+        if notice.has_come():  # Ranks hold the signal back until they meet.
+            noticed.set()
         signal.signal(signal.SIGTERM, before)

@@ -84,7 +84,9 @@ class Driver:
                 with self.watch.waiting(_HELD_UP) as note_piece:
                     if isinstance(path, Path) and backup.shares_first_disk(path):  # It may block.
                         self.watch.overlook()  # A rescue file would only make that disk slower.
-                    placed = self._saver.save_checkpoint(path, stalled, keeps_up, note_piece, is_pressed)
+                    placed = self._saver.save_checkpoint(
+                        path, stalled, keeps_up, note_piece, is_pressed
+                    )
             except Exception as error:
                 self._keeper.save_failed()
                 self._saver.note_deleted(path)  # An earlier save of this step may be gone too.
