@@ -113,7 +113,6 @@ class RankWorker(Worker):
 
         def lead(_: object) -> _Identity:
             self._real = life.stack.enter_context(enter())
-            self.core = self._real.core  # Only rank 0 has one.
             return self._real.name, self._real.address, self._real.report
 
         self._notice = life.stack.enter_context(contextlib.closing(Notice()))
