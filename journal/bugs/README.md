@@ -23,9 +23,11 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
 | 1 | [A leaver that was once evicted did not wait for the last step to arrive](once-evicted-leaver-drops-last-step.md) | Fixed |
 | 1 | [A member whose address stopped working was never found hidden](lapsed-address-goes-unnoticed.md) | Fixed |
+| 1 | [A passing shortage of memory ended a sidecar that was sending or accepting](link-without-memory-ends-the-sidecar.md) | Fixed |
 | 1 | [A passing shortage still ended every member in a sync or a save](shortage-ended-syncs-and-saves.md) | Fixed |
 | 1 | [A replacement with a preempted machine's IP address stalled the run](reused-ip-stalls-the-run.md) | Fixed |
 | 1 | [A standby lost the last step when the workers left in good order](standby-loses-last-step.md) | Fixed |
+| 1 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Open |
 | 1 | [A survivor that woke after `recover` stayed in the old run for good](late-waker-never-joins.md) | Fixed |
 | 1 | [A voter that came back from a short pause threw its vote away](returning-voter-gives-up-vote.md) | Fixed |
 | 1 | [A worker that went just after it had come ended a run that was still gathering](early-leaver-ends-a-founding.md) | Fixed |
@@ -68,7 +70,6 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A small region on more machines held most of the votes](small-region-holds-the-majority.md) | Fixed |
 | 2 | [A standby that led crashed just after every trainer had died](leader-crashes-with-no-ranked-member.md) | Fixed |
 | 2 | [A sum in stripes went unchecked if one checksum was missing](sum-without-a-checksum-goes-unchecked.md) | Fixed |
-| 2 | [A survivor that the group had stopped waiting for lacks the last steps](unawaited-heir-lacks-the-last-steps.md) | Closed |
 | 2 | [After a stall, a sum in stripes was confirmed before two thirds of the members held it](stalled-sum-is-confirmed-before-it-spreads.md) | Fixed |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
 | 2 | [When one of a pair raises, the other can be told that every member has left](leaver-ends-its-live-partner.md) | Fixed |
@@ -79,6 +80,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A black hole, a machine that stops and goes, or a thin uplink slowed every sync, unnamed](bad-link-slows-every-sum.md) | Fixed |
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
 | 3 | [A crowd that came during a large step stopped the run for good](crowd-swamps-the-voters.md) | Fixed |
+| 3 | [A cut left a region out for as long as it lasted, if the voter that reached everybody was slow](slow-mediator-leaves-a-region-out.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
@@ -90,9 +92,11 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Fixed |
+| 3 | [A member that was named as slow lost its vote, and two deaths among five then stopped the run](slow-members-cost-two-votes.md) | Fixed |
 | 3 | [A process can hang for good when it frees the sending end of a transfer](freed-outlet-can-hang.md) | Fixed |
 | 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
+| 3 | [A short outage of the whole network slows the syncs for minutes](short-outage-collapses-the-syncs.md) | Open |
 | 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
@@ -102,8 +106,10 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
+| 3 | [A step waited for as long as some uplinks crawled, and a stalled sum for its last copy](waits-without-a-deadline.md) | Fixed |
 | 3 | [A stream that led back to its own end counted as open](stream-reaches-its-own-end.md) | Fixed |
 | 3 | [A stream that only its sender saw end slows every step](half-open-stream-slows-every-step.md) | Fixed |
+| 3 | [A sum hung for two minutes after a leader with a thin uplink had handed over](sum-hangs-after-a-thin-leader-hands-over.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker behind NAT never finds a group whose members were all replaced while it was away](hidden-worker-knows-no-member.md) | Limit |
 | 3 | [A worker that has lost track of the run tries only a member that has left](lost-worker-tries-only-a-member-that-has-left.md) | Fixed |
@@ -115,11 +121,14 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [After one `next_length` the length could never change by vote, and one worker could set it](next-length-sticks.md) | Fixed |
 | 3 | [After one long evaluation, a hung trainer stopped the group for 45 s](evaluation-lengthens-the-wait-for-a-hang.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
+| 3 | [Each orderly leave began a sum in stripes again](each-leave-begins-the-sum-again.md) | Fixed |
 | 3 | [Hidden heirs with full downlinks did not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
+| 3 | [One slow route drives a sound region out, although a third region reaches both](slow-route-drives-a-region-out.md) | Open |
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
+| 3 | [Short stops that wander over the machines cut the syncs' pace to a third](starved-members-set-the-pace.md) | Open |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
 | 3 | [Survivors pulled, again and again, a step that they could not replay from](survivors-pull-a-useless-step.md) | Fixed |
@@ -132,6 +141,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Under two cuts between regions, a sound region was left out and nobody was named](two-cuts-leave-a-region-out-unnamed.md) | Fixed |
 | 3 | [While routes failed, a sound member went on resting though a voter reached it](cut-off-member-stays-resting.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
+| 3 | [With small offers, a worker that was cut off for 12 s stays out for 30 s more](cut-worker-stays-out.md) | Open |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
 | 3 | [`poll` waited while its worker had to pull the state](poll-waits-for-a-pull.md) | Fixed |
@@ -162,6 +172,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
+| 4 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
 | 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |
 | 4 | [In a region of several NATs, a hidden member could pass for open again](hidden-mark-lapses-among-several-nats.md) | Fixed |
 | 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
@@ -173,7 +184,6 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
 | 4 | [Under two cuts between regions, one region's work did not count](two-cuts-leave-a-region-out.md) | Fixed |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
-| 4 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
 | 4 | [With the core API's `period_s`, a link that the updates fill by three quarters can rest for good](nearly-full-link-rests-for-good.md) | Open |
 
 ## States
@@ -182,6 +192,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | --- | --- | --- |
 | 1 | [A checkpoint or a joiner got a standby's seeded state, which was that of the day it joined](standby-describes-stale-buffers.md) | Fixed |
 | 1 | [A copy of a flipped juror counted as its second witness](copy-seconds-flipped-juror.md) | Fixed |
+| 1 | [A damaged last copy got only one try at a rescue file](failed-rescue-is-final.md) | Fixed |
 | 1 | [A dict at two paths was restored with the last path's values at both](shared-dict-restores-wrong.md) | Fixed |
 | 1 | [A donor passed for a second witness, so one juror's flipped bit could become the run's](donor-passes-for-a-second-witness.md) | Fixed |
 | 1 | [A join that spanned a new overlap returned arrays that were not tied](overlap-made-during-join.md) | Fixed |
@@ -218,6 +229,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A copy of a copy counted as a second vote](copy-of-a-copy-is-a-second-vote.md) | Fixed |
 | 2 | [A flip in a float32 sum that passed for rounding was applied by every worker](slight-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
+| 2 | [A flip in frozen weights before a worker's first commit was missed](first-steps-frozen-flip-is-missed.md) | Fixed |
 | 2 | [A flipped bit passed for the program's own change](flip-passes-for-the-programs-change.md) | Fixed |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
@@ -269,7 +281,6 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Under `Replica` and plain DiLoCo, a flip in one rank's frozen rows was never found](ranks-frozen-rows-were-never-checked.md) | Fixed |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
-| 2 | [A flip in frozen weights before a worker's first commit was missed](first-steps-frozen-flip-is-missed.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 2 | [`pull` saved weights of no step while a loop had swapped some rows](swap-of-some-rows-is-checkpointed.md) | Fixed |
@@ -370,12 +381,14 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A former run's ruin took the name while the live run was slow](paused-run-lets-ruin-replace-file.md) | Fixed |
 | 1 | [A former run's worker that had been frozen passed for the newest, and its ruin took the name](frozen-leftover-passes-for-newest.md) | Fixed |
 | 1 | [A founder that was replaced during its restore still founded](replaced-founder-founds-after-its-restore.md) | Fixed |
+| 1 | [A holder that returned restarted a handover whose run had gone on and saved](returning-holder-restarts-a-passed-step.md) | Fixed |
 | 1 | [A holder that was stopped saved an old step, and exited with 0](stopped-holder-saves-a-stale-step.md) | Fixed |
 | 1 | [A holder with a slow clock never replaced the checkpoint](holders-checkpoints-never-take-over.md) | Fixed |
 | 1 | [A last save that failed left no rescue file](failed-last-save-leaves-no-rescue-file.md) | Fixed |
 | 1 | [A late `found` after a handover started a second run](late-found-starts-a-second-run.md) | Fixed |
 | 1 | [A list that an earlier run had left made `revoke` do nothing, with status 0](old-list-blocks-revocation.md) | Fixed |
 | 1 | [A lock on the checkpoint's folder hung every writer](locked-folder-hangs-pull.md) | Fixed |
+| 1 | [A new save copied a flipped bit from the checkpoint that it replaced](save-copies-a-damaged-header.md) | Fixed |
 | 1 | [A new worker served the whole state to a revoked name](new-worker-serves-a-revoked-name.md) | Fixed |
 | 1 | [A notice during the repair after `recover` saved the rejected bytes as `FILE`](abandoned-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
@@ -384,12 +397,15 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A renewal switched a worker to another run's authority](renewal-switches-the-authority.md) | Fixed |
 | 1 | [A requeue restored an upgrade that had been undone](requeue-restores-the-undone-upgrade.md) | Fixed |
 | 1 | [A rescue file with NaN deleted the only sound one](ruined-rescue-file-deletes-the-sound-one.md) | Fixed |
+| 1 | [A restore admitted a pool that the waiting holders knew to be revoked](restore-misses-the-holders-revocations.md) | Fixed |
 | 1 | [A restore by mistake displaced the real run's checkpoints](stray-restore-displaces-the-real-run.md) | Fixed |
 | 1 | [A run founded by mistake ended the real run's checkpoints](stray-run-ends-the-real-runs-checkpoints.md) | Fixed |
 | 1 | [A save beside a stuck writer was never restored](save-beside-a-stuck-writer-is-never-restored.md) | Fixed |
 | 1 | [A woken worker's save put a former, ruined run back in `FILE`](woken-worker-saves-former-run.md) | Fixed |
+| 1 | [A worker that had no batch ignored its notice of preemption](worker-with-no-batch-ignores-its-notice.md) | Fixed |
 | 1 | [A worker that raised, or whose sidecar died, took the last copy with it](last-worker-raises-without-a-rescue-file.md) | Fixed |
 | 1 | [A writer deleted the data of a checkpoint that had just been kept as `best.json`](copied-manifest-loses-its-data.md) | Fixed |
+| 1 | [After `prepare`, `join` entered another run than the one that it was given](prepared-joiner-enters-the-wrong-run.md) | Fixed |
 | 1 | [After a refused repair, `save` wrote the rejected bytes as a step of the new run](refused-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
 | 1 | [An old file `found` started a second run beside live neighbors](leftover-found-starts-a-second-run.md) | Fixed |
@@ -397,6 +413,11 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [An unattended restart chose between two different states by chance](restart-settles-a-tie-by-chance.md) | Fixed |
 | 1 | [Fifteen seconds without threads end every member](thread-limit-ends-every-member.md) | Fixed |
 | 1 | [Going back in a bucket went too far](going-back-in-a-bucket-goes-too-far.md) | Fixed |
+| 1 | [Holders founded a second run from a handover that the operator had given up](holders-undo-going-back.md) | Fixed |
+| 1 | [Holders gave a revoked pool the handover's copy, and voted for it](revoked-pool-gets-the-handovers-copy.md) | Fixed |
+| 1 | [Holders that restarted together never found their live run](restarted-holders-never-find-their-run.md) | Fixed |
+| 1 | [Holders that woke with a majority stayed in the run that had been recovered](woken-holders-stay-in-the-old-run.md) | Fixed |
+| 1 | [Idle holders skipped every save, and a finished fleet's checkpoint was up to half an hour old](idle-holders-save-nothing.md) | Fixed |
 | 1 | [In a closed job, going back raced the vote of a pending handover](going-back-races-the-handovers-vote.md) | Fixed |
 | 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
 | 1 | [Lapsed certificates ended every survivor and holder, unsaved](expiry-ends-the-last-copies.md) | Fixed |
@@ -416,8 +437,11 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Without shared locks, two saves overwrote the last confirmed checkpoint](saves-with-local-locks-overwrite-the-confirmed.md) | Fixed |
 | 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
+| 1 | [`follow` never yielded a finished run's weights](follow-misses-the-final-weights.md) | Fixed |
+| 1 | [`handover` reported success when nobody could keep a copy](handover-succeeds-with-no-copy.md) | Fixed |
 | 1 | [`pull` deleted the last confirmed checkpoint, got no room, and saved nothing](confirmed-file-deleted-in-vain.md) | Fixed |
 | 1 | [`pull` overwrote a kept file through a link](link-replaces-named-file.md) | Fixed |
+| 1 | [`pull` wrote an earlier step over a later checkpoint of the same run](pull-invents-a-descent.md) | Fixed |
 | 1 | [`recover` split a run that came back while it waited for the answer](recover-acts-on-old-survey.md) | Fixed |
 | 1 | [`recover` took a live majority with expired certificates for dead](recover-takes-the-expired-for-dead.md) | Fixed |
 | 1 | [`recover` took restarted workers for survivors](recover-needs-the-restarted.md) | Fixed |
@@ -437,7 +461,10 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A doubted save became an earlier checkpoint, and one failed read took a sound one out of them](history-takes-in-the-wrong-files.md) | Fixed |
 | 2 | [A fast clock made an unattended restart go back to an older run](fast-clock-restores-an-older-run.md) | Fixed |
+| 2 | [A file `found` that said `New`, or had a byte order mark, restored the old run](found-with-a-mark-restores.md) | Fixed |
+| 2 | [A flipped bit in a handover's note founded the run at a wrong step](flip-in-a-note-founds-at-a-wrong-step.md) | Fixed |
 | 2 | [A forced founder yielded to another machine's restore, and then founded too](forced-founder-yields-and-founds.md) | Fixed |
 | 2 | [A forked child that fails with its worker open leaves no rescue file](forked-child-leaves-no-file.md) | Fixed |
 | 2 | [A founder with no copy failed at each start, and all waited for it](founder-killed-while-saving-stops-all.md) | Fixed |
@@ -447,6 +474,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A holder did not write its checkpoint at a handover](holder-saves-nothing-at-a-handover.md) | Fixed |
 | 2 | [A holder's first save could keep it from applying any update](holders-first-save-blocks-its-updates.md) | Fixed |
 | 2 | [A job that was restarted whole could restore an older state than its newest](restart-restores-an-older-checkpoint.md) | Fixed |
+| 2 | [A joiner clung to a dead run beside that run's successor](prepared-joiner-clings-to-a-dead-run.md) | Fixed |
 | 2 | [A kill just before the founding lost a person's choice of checkpoint](kill-loses-the-word-to-found.md) | Fixed |
 | 2 | [A lab could fill the list of revocations, and so escape its own](lab-fills-the-revocations.md) | Fixed |
 | 2 | [A last save that could not rename filled the disk with drafts](retried-save-fills-the-disk.md) | Fixed |
@@ -487,6 +515,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
 | 2 | [An error between a step and its check left no rescue file](error-before-a-steps-check-leaves-no-file.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
+| 2 | [An observer's `follow` waited for ever in a run that had been restored](evaluator-stays-in-a-lost-run.md) | Fixed |
 | 2 | [An unattended restart preferred NaN to a sound checkpoint](restart-prefers-a-nan-checkpoint.md) | Fixed |
 | 2 | [An undo on a worker that had missed the last handover was dropped in silence](undo-to-an-earlier-handover-is-dropped.md) | Fixed |
 | 2 | [An undo was dropped if a program that always restores was up first](undo-loses-to-a-restoring-program.md) | Fixed |
@@ -519,6 +548,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The URL that `save` had returned was deleted by another save of that step](saved-url-is-already-deleted.md) | Fixed |
 | 2 | [The file that a holder's save had returned was deleted by a save of the same step](returned-name-goes-at-the-same-step.md) | Fixed |
 | 2 | [The next pull destroyed a whole draft that could not be renamed](next-pull-destroys-a-whole-draft.md) | Fixed |
+| 2 | [The path or URL that a late save returned could be gone within a second](returned-name-vanishes.md) | Fixed |
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
 | 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
 | 2 | [The trials of a sweep deleted each other's rescue files](sweep-deletes-rescue-files.md) | Fixed |
@@ -551,22 +581,28 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`sys.exit` with an error left no rescue file if the worker was never closed](unclosed-exit-is-not-seen.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
 | 3 | [A Slurm job went on waiting for a node that was back](slurm-job-waits-for-a-node-that-is-back.md) | Fixed |
+| 3 | [A certificate that was replaced between `prepare` and `join` made the join loop for ever](replaced-secret-loops-a-join.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
-| 3 | [A closed job waits for a person if only holders have saved its handover](closed-job-ignores-its-holders-copy.md) | Open |
+| 3 | [A closed job waited for a person if only a holder had its newest state](closed-job-ignores-its-holders-copy.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A forced worker in a closed job spun in silence beside another run](forced-worker-spins-beside-another-run.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
+| 3 | [A founder that failed at once spent the holders' votes, and the fleet waited for a person](failed-founder-spends-the-holders-votes.md) | Fixed |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
 | 3 | [A handover replaced a worker's neighbors for life](handover-forgets-the-neighbors.md) | Fixed |
+| 3 | [A handover that lost its trainers never ended, and could not be cancelled](handover-waits-for-lost-trainers.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
+| 3 | [A joiner that had been paused was refused as too slow](paused-joiner-is-refused-as-too-slow.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
+| 3 | [A machine that fetched its secret at boot never got a worker](late-secret-ends-the-unit.md) | Fixed |
 | 3 | [A machine that had missed the run after a handover blocked its restore](pending-note-blocks-a-restore.md) | Fixed |
 | 3 | [A member that had missed a handover stayed in `commit` beside its saved copy](starved-member-stays-in-commit.md) | Fixed |
 | 3 | [A member that misses the end of a handover stays in the old run](member-misses-the-end-of-a-handover.md) | Fixed |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
+| 3 | [A pool's worker left one more rescue file at every restart](pools-restarts-keep-every-rescue-file.md) | Fixed |
 | 3 | [A provisional note blocked a restore after all had died in a drain](death-in-a-drain-blocks-the-restore.md) | Fixed |
 | 3 | [A recovery whose origin had died held up the next one](reservation-outlives-its-origin.md) | Fixed |
 | 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
@@ -577,6 +613,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A standby could use a live worker's certificate](standby-shares-a-certificate.md) | Fixed |
 | 3 | [A teacher's checkpoint of the same step became the run's ancestor](teachers-restore-steals-the-ancestry.md) | Fixed |
 | 3 | [A trainer that is restarted at once fails on its own port](restart-fails-on-its-own-port.md) | Fixed |
+| 3 | [A trainer that the holders could not dial ignored `founder_wait_s`](undialable-trainer-waits-for-ever.md) | Fixed |
 | 3 | [A waiting machine ignored its renewed certificate](waiter-ignores-its-renewal.md) | Fixed |
 | 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
 | 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
@@ -585,18 +622,23 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [After an undo and a second upgrade, a restart waited for a checkpoint that never existed](second-upgrade-finds-a-stale-mark.md) | Fixed |
 | 3 | [After an undo, the next handover never started its run](handover-after-an-undo-never-starts.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
+| 3 | [In a container, file cache that was read twice counted as used memory](file-cache-counts-as-used.md) | Fixed |
 | 3 | [In a hidden partition, Slurm workers had no addresses](slurm-hidden-partition-has-no-addresses.md) | Fixed |
 | 3 | [No worker started with its standard input or output closed](closed-stdin-kills-the-sidecar.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [One writer's fast clock spoils the spacing of a bucket's earlier checkpoints](fast-clock-crowds-a-buckets-history.md) | Fixed |
+| 3 | [Replacements were refused after 10 s beside a stopped run](replacements-refused-beside-a-stopped-run.md) | Fixed |
 | 3 | [Storage that was away kept workers and holders out of a live run](storage-outage-keeps-workers-out.md) | Fixed |
+| 3 | [The number of earlier checkpoints only ever rose](earlier-checkpoints-only-grow.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Two newcomers hear of a stall only from each other, and `recover` calls the run alive](newcomers-hear-of-a-stall-only-from-each-other.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 3 | [Under `ulimit -v`, `prepare` hung a program that fitted without it](early-copy-takes-the-programs-addresses.md) | Fixed |
 | 3 | [With a limited `--export`, no Slurm worker started](slurm-export-none-starts-no-worker.md) | Fixed |
 | 3 | [With a standard stream closed, `doctor`, `pull` and a repairing worker aborted](closed-stdin-aborts-in-libuv.md) | Fixed |
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
 | 3 | [`follow` raised a bare `WorkerClosed` at a handover](follow-misses-the-handover.md) | Fixed |
+| 3 | [`handover` ended a run whose undialable instances could never vote](handover-of-hidden-instances.md) | Fixed |
 | 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
 | 3 | [`pull` named a file that it had itself moved away](pull-retires-its-own-copy.md) | Fixed |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
@@ -604,6 +646,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
 | 4 | [A bucket that was moved during an upload did not restore](bucket-moved-during-an-upload.md) | Fixed |
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
+| 4 | [A former run's late saves were never deleted](former-runs-late-saves-stay.md) | Fixed |
 | 4 | [A handover's check of room misses different `handover_folder`s on one volume](unlike-folders-share-a-volume.md) | Open |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A killed worker's draft blocked a later handover](killed-handover-leaves-a-draft.md) | Fixed |
@@ -619,9 +662,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |
 | 4 | [A worker that left by `interrupt` was listed as killed](interrupted-worker-is-listed-as-killed.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
+| 4 | [The Kubernetes upgrade waited for pods that nothing deletes, and reset the fleet's size](kubernetes-upgrade-waits-and-resets.md) | Fixed |
 | 4 | [The Slurm script gave a worker one core, and the image had no compiler for Triton](recipes-starve-a-gpu-node.md) | Fixed |
 | 4 | [The key of a lab's worker could be installed under a second name](labs-key-gets-a-bare-name.md) | Fixed |
+| 4 | [The last trainer wrote a rescue file beside three live holders](last-trainer-writes-beside-holders.md) | Fixed |
+| 4 | [The run after a handover waited a minute for the holders' checkpoint](next-run-waits-for-the-holders-checkpoint.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
+| 4 | [With 10,000 revocations, every join takes 4 to 10 s](long-revocation-list-slows-joins.md) | Open |
 | 4 | [With long steps, a twin ended the sound member](twin-ends-the-incumbent-in-a-long-step.md) | Fixed |
 | 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
 | 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
@@ -641,15 +688,18 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A 16-bit model's weights went on moving with no gradient](untrained-narrow-weights-wander.md) | Fixed |
 | 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
+| 1 | [A fatal sample can end both of a pair before either has a rescue file](pair-is-lent-one-sample-twice.md) | Open |
 | 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
 | 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
 | 1 | [A held batch excused a spike on the worker that checked it](held-batch-excuses-another-spike.md) | Fixed |
 | 1 | [A held worker dropped the first batch of its next lease](held-worker-drops-its-next-batch.md) | Fixed |
 | 1 | [A held-back worker vouched for itself, got sound samples skipped, and kept the last batch](held-worker-is-believed.md) | Fixed |
+| 1 | [A joiner that changed runs trained at the old learning rate](joiner-skips-its-check-in-the-next-run.md) | Fixed |
 | 1 | [A joiner wound a list of schedulers one after the other](scheduler-list-wound-apart.md) | Fixed |
 | 1 | [A learning rate that was a tensor went below zero](tensor-rate-goes-negative.md) | Fixed |
 | 1 | [A lone worker's standby died on the same sample as soon as it was recovered](fatal-sample-takes-the-standby.md) | Fixed |
 | 1 | [A loss or a weight from numpy ended every DiLoCo worker](numpy-loss-ends-the-run.md) | Fixed |
+| 1 | [A mixture took a data set's whole batch for a list of samples](whole-batches-flattened-in-a-mixture.md) | Fixed |
 | 1 | [A model of 16 bits offered its own rounding as progress, and lost an offer's](narrow-model-offers-its-rounding.md) | Fixed |
 | 1 | [A new rate on a spent schedule went negative](restore-makes-the-rate-negative.md) | Fixed |
 | 1 | [A program's own note could put its batch back](own-note-repeats-samples.md) | Fixed |
@@ -670,6 +720,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [One spike and one wrong rate made a majority](spike-releases-a-wild-worker.md) | Fixed |
 | 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Fixed |
 | 1 | [Streaming added each sync twice to weights that share their memory](streaming-shifts-shared-weights-twice.md) | Fixed |
+| 1 | [Streaming workers that stopped at one step got different synced weights](workers-at-one-step-get-other-synced-weights.md) | Fixed |
 | 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
 | 1 | [The guard against wild offers threw away samples that train a rarely used part](rare-rows-are-held-back.md) | Fixed |
 | 1 | [The last member's note about a fatal batch ended a worker that had just joined it](last-word-kills-the-joiner.md) | Fixed |
@@ -687,10 +738,15 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
+| 1 | [Without a sampler, a handover lost the steps of a worker that was paused in its drain](drain-drops-a-late-workers-steps.md) | Fixed |
+| 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
+| 1 | [Without a sampler, the DiLoCos lose the unsent work of a worker that dies or is found wrong](death-without-a-sampler-loses-work.md) | Closed |
 | 1 | [Workers that lived for less than a lease made the sampler give up sound batches](short-lives-give-up-sound-batches.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
+| 1 | [`skip_samples` dealt the spike's data again beside a slow lab, or after joins](skip-misses-the-spike.md) | Fixed |
+| 1 | [`tokens_used` was too high after a change of `parts`](tokens-counted-twice-after-other-parts.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
 | 2 | [A Parameter that a member replaced went unnoticed](replaced-parameter-goes-unnoticed.md) | Fixed |
@@ -802,6 +858,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [One worker's too low rate was forced on a sound replacement](low-rate-survivor-holds-back-the-sound.md) | Fixed |
 | 2 | [Plain DiLoCo counted a slow worker's samples for a fraction](plain-diloco-discounts-a-slow-workers-samples.md) | Fixed |
 | 2 | [Plain DiLoCo forgot that it held a missed round's work](kept-round-loses-its-weight.md) | Fixed |
+| 2 | [Plain DiLoCo sent a slow worker's stale offer, and dropped its later steps](stale-offer-drops-later-steps.md) | Fixed |
 | 2 | [Quantizing made untrained weights drift in one direction](untrained-weights-drift.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Closed |
@@ -828,6 +885,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Under `Replica`, a damaged worker's far larger gradients counted](header-hides-a-damaged-gradient.md) | Fixed |
 | 2 | [Under `Replica`, the last member's note used a step that no scheduler or hook saw](last-word-skips-a-step.md) | Fixed |
 | 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
+| 2 | [Under plain DiLoCo, a worker that had missed a round's end had other weights between rounds](late-worker-ends-a-round-with-other-weights.md) | Fixed |
 | 2 | [Under plain `DiLoCo` with a 16-bit model, an idle majority held back the only trainer](idle-majority-silences-plain-diloco.md) | Fixed |
 | 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
 | 2 | [Under the DiLoCos, `worker.step` ran on while nobody had a batch](steps-run-on-without-data.md) | Fixed |
@@ -865,6 +923,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
 | 3 | [A new batch size came late, or left batches of one sample](restore-cuts-batches-into-scraps.md) | Fixed |
 | 3 | [A pause or a long first step took half the state again, which nothing budgeted](pause-takes-unbudgeted-memory.md) | Fixed |
+| 3 | [A plain sampler after a mixture read past the end of its data set](plain-sampler-after-a-mixture.md) | Fixed |
 | 3 | [A rank that exits with an error passed for one that has left in order](rank-that-exits-with-an-error-passes-for-orderly.md) | Fixed |
 | 3 | [A rare sample whose batch had once failed got every worker held back](rare-sample-that-failed-holds-everybody.md) | Fixed |
 | 3 | [A replacement's work counted in no sync for up to 64 steps](replacement-idle-for-half-a-round.md) | Fixed |
@@ -875,11 +934,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A router's bias in a frozen Parameter ended every worker](moved-frozen-parameter-ends-the-run.md) | Fixed |
 | 3 | [A run that was restored with fewer epochs could never end](fewer-epochs-never-end.md) | Fixed |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
+| 3 | [A short pause in a lab's last data threw its work away](pause-in-a-labs-tail.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound hand-written optimizer can be refused in mid-run as undoing the syncs](sound-sgd-is-refused.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
 | 3 | [A sound worker that replaced all trainers of a converged run was held back for good](fresh-replacement-is-held-for-good.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
+| 3 | [A source that was opened to other labs waited for its old lab for ever](opened-source-waits-for-its-old-lab.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
@@ -889,7 +950,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
 | 3 | [An optimizer's step that found no memory ended its worker](optimizer-without-memory-ends-the-worker.md) | Fixed |
 | 3 | [Bad batches that come last in the data take up to 160 tries each](last-bad-batches-take-long.md) | Limit |
-| 3 | [Joiners that enter one step after another can put the same sync off again and again](trickle-of-joiners-puts-a-sync-off.md) | Open |
+| 3 | [Joiners that enter one step after another put the same sync off again and again](trickle-of-joiners-puts-a-sync-off.md) | Fixed |
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
@@ -922,6 +983,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [After a restore with a new batch size, streaming's last round leaves short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
+| 4 | [Each sync costs the trainer time for every part](each-sync-pays-for-all-parts.md) | Open |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
@@ -948,6 +1010,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A kill during `save_state` over an earlier folder left a mix of two steps](killed-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
+| 1 | [A notice that had also killed an evaluation's loader saved nothing](error-after-a-notice-saves-nothing.md) | Fixed |
 | 1 | [A paused writer woke, and deleted the run's last checkpoint](paused-writer-deletes-newer.md) | Fixed |
 | 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
 | 1 | [A resume with another `size` trained at a rate of 0](resized-resume-trains-at-rate-zero.md) | Fixed |
@@ -1105,6 +1168,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
 | 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
+| 3 | [A pool of processes hung a worker, since its children inherited the handler of SIGTERM](child-inherits-the-notices-handler.md) | Fixed |
 | 3 | [A resumed loop that rounded its count once for all epochs was refused](floored-count-is-refused.md) | Fixed |
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
@@ -1155,6 +1219,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A joiner asked only dead jurors for a second opinion](second-opinion-goes-to-the-dead.md) | Fixed |
 | 2 | [A misspelt key left out a scenario's faults, and the lab reported success](misspelt-scenario-passes.md) | Fixed |
 | 2 | [A standby's metric `lagging` left out members whose trainers hung](standbys-metric-misses-a-hung-trainer.md) | Fixed |
+| 2 | [Another lab's `region` could forge lines in a worker's log](region-forges-log-lines.md) | Fixed |
 | 2 | [Tests had been loosened or moved until they passed](tests-were-loosened.md) | Fixed |
 | 2 | [`doctor` gave wrong figures on a host that runs members](doctor-misjudges-local-members.md) | Fixed |
 | 2 | [`doctor` predicted 7.8 s for a join of 41 s](doctor-ignores-the-updates-streams.md) | Fixed |
@@ -1171,14 +1236,15 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
+| 3 | [Four failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [Many links that slow down at once cost one long step, and their members then rest in turn](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
-| 3 | [Five failures were each seen once, and never traced](failures-seen-once.md) | Open |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
 | 4 | [A crowd of over 64 on a lone founder comes in two waves](crowd-on-a-founder-comes-in-waves.md) | Open |
+| 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
 | 4 | [A join from far donors is 20 to 110 ms slower than at 3bb0b7c](far-joins-became-slower.md) | Open |
@@ -1186,16 +1252,18 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner could ask neither a slow peer nor the members](passed-over-peer-blocks-imports.md) | Fixed |
 | 4 | [A joiner left a healthy standby idle while slow members sent the rest](idle-peer-beside-slow-imports.md) | Fixed |
 | 4 | [A joiner that was a step ahead of its donors waited out a checkpoint](joiner-outruns-staying-donors.md) | Fixed |
-| 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Limit |
 | 4 | [A lone founder sent its state and each update once for each region](founder-sends-each-update-to-each-region.md) | Fixed |
 | 4 | [A lone joiner throws its first flight away when it meets a standby or an earlier joiner](first-flight-is-dropped-for-a-finished-peer.md) | Open |
 | 4 | [A peer that once measured as very slow was not used again](misread-peer-is-not-used-again.md) | Fixed |
 | 4 | [A peer that was slow for all of its last second is not measured again](slow-peer-is-not-measured-again.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
+| 4 | [A run in which no work counted looked healthy](idle-run-looks-healthy.md) | Fixed |
 | 4 | [A tree of very many arrays more than doubled the time of each step](many-arrays-slow-every-step.md) | Fixed |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
+| 4 | [A whole pull that lost the donors' room idled for a step](loser-of-the-room-idles.md) | Fixed |
 | 4 | [An `apply` that began to replace its arrays after some steps doubled the memory](late-replacement-doubles-memory.md) | Fixed |
+| 4 | [An observer that pulled was listed as joining, and `revoke` did not know it](views-misreport-an-observer.md) | Fixed |
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joiners were refused because others came too](crowd-is-refused.md) | Fixed |
@@ -1210,6 +1278,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |
 | 4 | [The first joiner from outside a NAT waits 4 s](first-joiner-behind-nat-waits.md) | Open |
 | 4 | [The lab passes a run that it could not judge, and the check has blind spots](judges-excuse-too-much.md) | Open |
+| 4 | [The leader's plans could not be logged as the manual said](leaders-plans-cannot-be-logged.md) | Fixed |
 | 4 | [The manual's pages contradicted each other in 15 places](pages-contradict-each-other.md) | Fixed |
 | 4 | [The queue at a fast joiner's link reaches 7 ms](fast-joiners-queue-reaches-7-ms.md) | Open |
 | 4 | [Training waits for a checkpoint that the donors' budgets cannot hold](checkpoint-waits-under-a-budget.md) | Open |
@@ -1217,5 +1286,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Two socket options did harm on older kernels](socket-options-harm-older-kernels.md) | Fixed |
 | 4 | [Under `torchrun`, the manual's sync of a 7B model could not keep pace](sync-under-torchrun-is-too-slow.md) | Fixed |
 | 4 | [`doctor` waited 30 s for a donor that had died, and could blame the MTU](doctor-blames-the-path-for-a-dead-donor.md) | Fixed |
+| 4 | [`status --json` gave a loss that was not finite as null](json-status-hides-a-nan.md) | Fixed |
 | 4 | [`status --watch` froze for 3 s for each hidden member](watch-waits-for-hidden-members.md) | Fixed |
-| 4 | [A whole pull that lost the donors' room idled for a step](loser-of-the-room-idles.md) | Fixed |
+| 4 | [`status` called healthy trainers lagging](healthy-trainers-are-called-lagging.md) | Fixed |
+| 4 | [`status` shows a finished run as stopped, and counts holders as workers](finished-run-looks-stalled.md) | Open |

@@ -49,7 +49,8 @@ _UNCHECKED = "Not reached, so their folders were not checked"
     default=600,
     show_default=True,
     metavar="SECONDS",
-    help="The longest wait for what was trained to reach every part. The rest is trained again.",
+    help="The longest wait for what was trained to reach every part. A sampler deals the rest "
+    "again, and without one it is lost.",
 )
 @click.option(
     "--wait",

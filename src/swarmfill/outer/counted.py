@@ -11,7 +11,7 @@ from collections.abc import Iterable
 import msgspec
 
 _MOST_NAMES = 4096
-"""Four times the largest group. A fleet's instances have ever new names."""
+"""A fleet's instances have ever new names. Forgetting one too soon can only lose an offer."""
 _FORGOTTEN = ""
 """It stands for every name that has been taken out, and has the latest of their syncs."""
 
