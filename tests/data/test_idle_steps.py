@@ -39,8 +39,8 @@ def test_a_batch_that_is_put_back_without_blame_is_never_given_up(run):
 
 
 @pytest.mark.parametrize("gradient", [None, [math.nan]])
-def test_a_batch_that_is_never_finite_is_still_given_up(run, gradient):
+def test_a_batch_that_is_never_finite_is_still_blamed(run, gradient):
     worker, sampler, _ = run
     while not sampler.done and worker.step < 400:
         worker.commit(gradient if 0 in sampler.batch(0, 1) else [1.0])
-    assert (sampler.done, sampler.skipped) == (True, 4)
+    assert (sampler.done, sampler.skipped, sampler.owed) == (True, 0, 4)

@@ -16,7 +16,7 @@ class Worker:
 
     def __init__(self, shared):
         self.sampler = Sampler(shared.length)
-        self.sampler.state = shared.state
+        self.sampler.state, self.sampler.order = shared.state, shared.order
         self.borrower, self.unsettled = Borrower(self.sampler), {}
         self.borrower.take(Lease())
 
@@ -70,17 +70,18 @@ def test_each_sample_is_used_once_an_epoch_through_deaths_hangs_and_failures(see
     assert used == dict.fromkeys(range(503), 2) and not sampler.skipped
 
 
-def test_a_sample_that_always_fails_is_given_up_with_few_others():
+def test_a_sample_that_always_fails_costs_at_most_one_other():
     sampler = Sampler(503, 4)
     used = play(sampler, 0, fails=lambda batch: 7 in batch, churn=0)
-    assert 7 not in used and set(used.values()) == {1} and 503 - len(used) == sampler.skipped == 2
+    assert 7 not in used and set(used.values()) == {1}
+    assert (503 - len(used), sampler.skipped, sampler.owed) in [(1, 1, 0), (2, 0, 2)]
 
 
 def test_a_sample_that_kills_its_workers_is_given_up():
     sampler = Sampler(5003, 4, shuffle=False)
     used = play(sampler, 0, kills=lambda batch: 2007 in batch, churn=0)
     assert 2007 not in used and set(used.values()) == {1}
-    assert 5003 - len(used) == sampler.skipped <= 8
+    assert 5003 - len(used) == sampler.skipped == 1
 
 
 def test_long_leases_take_little_room_and_the_last_batches_are_shared():

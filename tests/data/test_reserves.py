@@ -93,7 +93,9 @@ def test_a_deadly_sample_costs_few_workers_and_only_its_own_batch():
         group.speeds |= {f"{name}+": group.speeds[name] for name in dead}
         group.run(1, dead)
         deaths += len(dead)
-    assert deaths <= 7 and group.sampler.skipped == 2 == 60_000 - len({*group.seen})
+    assert deaths <= 7 and group.sampler.skipped + group.sampler.owed == 2 == 60_000 - len(
+        {*group.seen}
+    )
 
 
 @pytest.mark.parametrize("samples", [None, 60_001])

@@ -78,15 +78,16 @@ def test_a_worker_that_is_always_late_or_broken_holds_no_sample_back(size, nonfi
 
 @pytest.mark.parametrize("size", [1, 2, 5])
 def test_a_sample_that_is_nan_everywhere_is_given_up_and_named(size, caplog):
-    sampler, seen = Sampler(20, 2, shuffle=False), []
-    for _ in range(20):
+    """Its program has had no short batch, so one other sample is left over."""
+    sampler, seen = Sampler(200, 2, shuffle=False), []
+    for _ in range(120):
         batches = [sampler.batch(rank, size) for rank in range(size)]
         failed = [rank for rank in range(size) if 7 in batches[rank]]
         used = [rank for rank in range(size) if rank not in failed]
         seen += [index for rank in used for index in batches[rank]]
         sampler.advance(update(size, used, failed))
-    assert sampler.done and sampler.skipped == 2 and "[6, 7]" in caplog.text
-    assert sorted(seen) == [index for index in range(20) if index not in (6, 7)]
+    assert sampler.done and (sampler.skipped, sampler.owed) == (1, 1) and ": [7]" in caplog.text
+    assert len(seen) == len({*seen} - {7}) == 198
 
 
 def test_the_order_depends_on_the_seed_and_the_epoch_alone():
@@ -214,7 +215,7 @@ def train_until_it_kills(config, pipe):
             if 777 in batch:
                 os.kill(os.getpid(), signal.SIGKILL)
             worker.commit(np.array(batch, np.int64) if batch else None)
-        pipe.send((state["seen"], sampler.skipped))
+        pipe.send((state["seen"], sampler.skipped, sampler.owed))
 
 
 def test_real_workers_outlive_a_sample_that_kills_without_a_word(tmp_path):
@@ -236,8 +237,8 @@ def test_real_workers_outlive_a_sample_that_kills_without_a_word(tmp_path):
             with contextlib.suppress(EOFError):
                 results.append(pipe.recv())
         assert len(results) == 2
-        for seen, skipped in results:
-            assert np.flatnonzero(seen != 2).tolist() == [776, 777] and skipped == 4
+        for seen, *unused in results:
+            assert np.flatnonzero(seen != 2).tolist() == [776, 777] and unused == [0, 4]
     finally:
         for process in processes:
             process.kill()

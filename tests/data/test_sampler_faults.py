@@ -1,4 +1,4 @@
-"""Only a bad sample's own batch is ever given up, and it costs few workers."""
+"""Only a bad sample is ever given up, and it costs few workers."""
 
 import collections
 import itertools
@@ -133,7 +133,7 @@ def test_most_workers_being_broken_costs_no_sample(inner_steps):
 @pytest.mark.parametrize("word", ["nan", "overflow", "spoils"])
 def test_a_batch_that_is_never_finite_is_narrowed_down(inner_steps, word):
     group = Group(Sampler(1001, 16, inner_steps=inner_steps, shuffle=False), 3)
-    assert group.finish(lambda _, batch: word if 77 in batch else None) == [(0, 76), (0, 77)]
+    assert group.finish(lambda _, batch: word if 77 in batch else None) == [(0, 77)]
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -162,8 +162,7 @@ def test_a_sample_that_kills_costs_three_workers_in_all_epochs(
     missed = group.finish(lambda _, batch: silence if bad in batch else None)
     assert group.deaths <= 3 and {(0, bad), (1, bad)} <= set(missed)
     assert len(missed) <= 2 * 8 * inner_steps
-    assert ("are owed" if size == 3 else "for the rest of the run") in caplog.text
-    assert group.sampler.skipped == (0 if size == 3 else len(missed))
+    assert "are owed" in caplog.text and not group.sampler.skipped
 
 
 def test_a_batch_that_is_too_large_for_the_memory_is_trained_on_in_halves():

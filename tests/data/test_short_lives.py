@@ -30,7 +30,8 @@ class Churn:
         """Says how many the `fatal` sample has killed."""
         self.step, pace = self.step + 1, LEASE if self.rounds else 1
         leases = {name: self.lender.lease(name) for name in self.born}
-        hit = [n for n in leases if fatal in [each.start for each in leases[n].batches[:pace]]]
+        coming = {name: lease.batches[:pace] for name, lease in leases.items() if fatal}
+        hit = [n for n in coming if any(fatal in self.sampler.order.samples(b) for b in coming[n])]
         going = hit or [name for name in leases if dies(name)][: len(leases) - 1]
         reports = {
             name: Report(lease.number, lease.first + min(pace, spans.total(lease.spans)))

@@ -12,6 +12,8 @@ _ENTRY = struct.Struct(f"<{len(_MARK)}sI?B")
 _MAX_SAMPLES = 255
 _TOO_MANY = (1 << 64) - 1
 """No sample has this index. It stands for more than a note can name."""
+_PUT_OFF = 1 << 63
+"""Nor has any this, plus a time in seconds. It says that the batch is put off, and not blamed."""
 LONGEST_BYTES = _ENTRY.size + 8 * _MAX_SAMPLES
 
 
@@ -22,9 +24,20 @@ class Note(NamedTuple):
     samples: tuple[int, ...] = ()
     """Those that it blames, if it can tell."""
 
+    @property
+    def put_off_at(self) -> int:
+        """0 unless the worker took its failed reads for an outage."""
+        return max((at - _PUT_OFF for at in self.samples if _PUT_OFF < at < _TOO_MANY), default=0)
+
+
+def putting_off(samples: Sequence[int], wall_clock_s: float) -> list[int]:
+    """What a note names in place of these samples, if their storage may only be away."""
+    return [*samples[:1], _PUT_OFF + max(int(wall_clock_s), 1)]
+
 
 def encode_note(inner_step: int, faulty: bool, samples: Sequence[int]) -> bytes:
-    named = samples if len(samples) <= _MAX_SAMPLES else (_TOO_MANY,)
+    marks = [each for each in samples if each > _PUT_OFF][:1]
+    named = samples if len(samples) <= _MAX_SAMPLES else marks or (_TOO_MANY,)
     head = _ENTRY.pack(_MARK, inner_step, faulty, len(named))
     return head + struct.pack(f"<{len(named)}Q", *named)
 

@@ -43,6 +43,8 @@ class Deal:
         self._refill = min(wants.values())
         self._reserving: set[int] = set()
         """The streams whose fresh batches come from each worker's own reserve."""
+        self._doubtful: dict[int, set[str]] = {}
+        """By stream, the workers that need fresh batches to show whether they are broken."""
 
     def hands(
         self, lent: Sequence[Span], pace: int, joiners: Collection[str], most: int
@@ -71,11 +73,12 @@ class Deal:
         return {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
 
     def _without_the_held(self) -> Balance:
-        """A held worker clears itself on the data of all labs, for as long as there is any.
+        """A worker that is held or looks broken clears itself on the common data, while it can.
 
         Its lab's batches may be what it was held for, and nobody else may be there to take them.
         """
-        pool, streams, held = self._pool, self._streams, self._checkers[0].held
+        pool, streams, broken = self._pool, self._streams, self._pool.health.broken()
+        held = {*self._checkers[0].held, *broken}
         readers = list(map(self._readers, streams))
         sound = [len({*each}.difference(held)) if held else len(each) for each in readers]
         weights = [pool.supply.weight(stream) for stream in streams]
@@ -83,7 +86,10 @@ class Deal:
         for stream in streams[1:]:
             # If every trainer is held, no lab is to blame, and the run waits for a sound one.
             is_any_held = bool(sound[0]) and sound[stream] < len(readers[stream])
-            balance.note_readers(stream, is_any_held, bool(self._checkers[stream].usual))
+            is_any_trusted = any(name not in broken for name in self._checkers[stream].usual)
+            balance.note_readers(stream, is_any_held, is_any_trusted)
+            if is_any_held and pool.has_fresh(stream):
+                self._doubtful[stream] = broken
             if held and (pool.has_fresh(0) or balance.is_given_up(stream)):
                 self._takers[stream].difference_update(held)
         return balance
@@ -132,7 +138,11 @@ class Deal:
         witnesses = self._witnesses(stream)
         pool.put(hands.deal_suspects(suspects, witnesses, takers))
         pool.put(hands.deal_suspects(once, witnesses, takers, ways=2))
-        pool.put(hands.deal_failed(others, takers.difference(checkers.held)))
+        pool.put(
+            hands.deal_failed(
+                others, takers.difference(checkers.held, self._doubtful.get(stream, ()))
+            )
+        )
 
     def _witnesses(self, stream: int) -> set[str]:
         """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""

@@ -82,6 +82,31 @@ class SampleOrder:
         left_out = set(record.without)
         return [index for index in found if index not in left_out] if left_out else found
 
+    def suspects(self, span: Span) -> list[int]:
+        """Its samples, but for those that only fill a trial."""
+        samples, record = self.samples(span), span.record
+        if not record.fillers or span.carried:
+            return samples
+        fillers = set(record.only[-record.fillers :])
+        return [each for each in samples if each not in fillers] or samples
+
+    def drawn(self, position: int) -> dict[int, int]:
+        """By slot, the epoch of each source that the lap there draws on."""
+        if not (phase := self.phase(position)):
+            return {}
+        reached, sources = phase.reached(self.lap(position)[0]), self.catalog.sources
+        slots = (slot for slot, count in zip(phase.slots, phase.counts, strict=True) if count)
+        return {
+            at: sources[at].epoch_at(reached[at]).number for at in slots if at not in phase.void
+        }
+
+    def epoch_stop(self, span: Span, slot: int) -> int:
+        """The position in that source at which it ends the epoch that it is in during the span."""
+        phase, source = self.phase(span.start), self.catalog.sources[slot]
+        assert phase
+        stop = source.epoch_at(phase.reached(self.lap(span.start)[0])[slot]).stop
+        return min(stop, source.end(self._state["epochs"]) or stop)
+
     def count(self, span: Span) -> int:
         """How many samples it has. It shuffles only a span with a record."""
         if span.noted or not (phase := self.phase(span.start)):

@@ -8,25 +8,24 @@ import itertools
 import logging
 import math
 import operator
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmfill.data import quarantine, spans
+from swarmfill.data import aside, quarantine, spans, standing
 from swarmfill.data.catalog import STREAM_SPACE
 from swarmfill.data.quarantine import Health
 from swarmfill.data.reserves import Reserves
-from swarmfill.data.spans import Record, Span
+from swarmfill.data.spans import Parked, Record, Span
 from swarmfill.data.supply import Supply
 
 log = logging.getLogger(__name__)
 
 _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
-_MAX_ASIDE = 1024
-"""Beyond so many batches, the earliest have their last try before their epoch's end."""
 _FRESH_PER_SHORT = 32
 _START = operator.attrgetter("start")
 _NO_STARTS = np.empty(0, np.int64)
@@ -47,6 +46,7 @@ class BatchPool:
         self.health = Health(state["health"])
         self.step: int = state["steps"]
         self.skipped: int = state["skipped"]
+        self._skipped_in: dict[str, int] = state["skipped_in"]
         self.banned = frozenset[int](state["fatal"])
         """The samples that are out for the rest of the run."""
         self.quarantine = [spans.from_text(text) for text in state["quarantine"]]
@@ -58,6 +58,8 @@ class BatchPool:
         self._sorted, self._checked = True, 0
         self._alone = False
         self._dangerous: list[Span] = []
+        self._stuck: list[Span] = []
+        """Those of them that are parked, or wait for one that is."""
         self._dangerous_epochs: list[int] = []
         self._dangerous_samples: dict[tuple[int, ...], frozenset[int]] = {}
         self._barred: list[Span] = []
@@ -75,11 +77,8 @@ class BatchPool:
         """
         self._release_outdated()
         lent, returned, supply = list(lent), list(map(sorted, self._returned)), self.supply
-        for aside in self._aside:
-            while aside and (
-                len(aside) > _MAX_ASIDE or self.is_pressing(spans.from_text(aside[0]))
-            ):
-                self.quarantine.append(spans.from_text(aside.pop(0)).noting(aside=False))
+        for stream in filter(self._aside.__getitem__, supply.streams):
+            self._return_from_aside(stream)
         starts = [span.start for span in (*self.quarantine, *lent) if not span.record.owed]
         starts += (spans.from_text(texts[0]).start for texts in returned if texts)
         first_open, *lab_open = self._firsts(np.append(plain, np.array(starts, np.int64)))
@@ -94,6 +93,9 @@ class BatchPool:
         )
         if waiting:
             self._note_dangerous(lent)
+        before, awaited = dict(self._state), supply.awaited
+        may_owe = bool(waiting) or len(awaited) < len(supply.streams)
+        coming = (*retried, *itertools.filterfalse(self._is_kept_back, waiting))
         self._state.update(
             {**supply.saved(), **leases},
             steps=self.step,
@@ -108,11 +110,35 @@ class BatchPool:
             lead=self.lead,
             passed_over=self._passed_over,
             owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
-            retrying=bool(retried) or not all(map(self._is_kept_from_last_worker, waiting)),
+            retrying=any(self.stream_of(span) in awaited for span in coming),
             health=self.health.saved(),
             fatal=sorted(self.banned),
             skipped=self.skipped,
+            skipped_in=self._skipped_in,
         )
+        if may_owe and standing.is_done(self._state) and not standing.is_done(before):
+            log.warning(
+                "The data has ended, but for %d samples that could be neither used nor shown to be "
+                "bad. They are in `sampler.owed`, and a restore with two workers tries them again.",
+                standing.owed(self._state),
+            )
+
+    def _return_from_aside(self, stream: int) -> None:
+        texts, dues = self._aside[stream], [0.0] * len(self._aside[stream])
+        if self.has_fresh(stream):
+            phase, lap = self.supply.present(stream), self.order.lap(self.supply.nexts[stream])[0]
+            dues = [aside.due_at(text, phase, lap) for text in texts]
+        too_many, self._aside[stream] = dues.count(math.inf) - aside.MOST, []
+        for text, due in zip(texts, dues, strict=True):
+            if due <= self.step or (too_many > 0 and due == math.inf):
+                too_many -= due == math.inf
+                span = spans.from_text(text)
+                urgent = span.record.urgent or bool(span.record.put_off and not due)
+                self.quarantine.append(
+                    span.noting(aside=False, awaits=(), put_off=0, urgent=urgent)
+                )
+            else:
+                self._aside[stream].append(text)
 
     def epoch_of(self, span: Span) -> int:
         """A number that rises from one to the next."""
@@ -180,6 +206,8 @@ class BatchPool:
     def skip(self, samples: Sequence[int], why: str) -> None:
         if samples:
             self.skipped += len(samples)
+            names = Counter(self.catalog.names[self.catalog.located(each)[0]] for each in samples)
+            self._skipped_in = dict(names + Counter(self._skipped_in))
             log.warning("Skipped %d samples, %s: %s", len(samples), why, self.order.named(samples))
 
     def pass_over(self, count: int) -> None:
@@ -222,16 +250,17 @@ class BatchPool:
         # Halves that were tried at once could end every worker that is left.
         out = (*lent, *(span for span in self.quarantine if span.noted and span.noted.missing))
         half_is_out = any(quarantine.is_deadly_half(span.record) for span in out)
-        candidates, self.quarantine = self.quarantine, []
+        candidates, self.quarantine, self._barred = self.quarantine, [], []
         ready, unscreened = [], []
         for stream, own in enumerate(self.by_stream(candidates)):
             if stream in unread or not own:
                 self.quarantine += own
                 continue
             fresh_from, all_exist = self._fresh_from(stream), self.order.exists(own[-1].start)
+            is_last = not (self.has_fresh(stream) or self.has_fresh(0))
             for span in own:
                 record, pressing = span.record, span.start < fresh_from
-                waits = self.health.waits(record, self.step, self._alone, pressing, pace)
+                waits = self.health.waits(record, self.step, self._alone, pressing, pace, is_last)
                 is_beyond = not (all_exist or self.order.exists(span.start))
                 if waits or is_beyond or (wary and record.missing):
                     self.quarantine.append(span)
@@ -247,7 +276,52 @@ class BatchPool:
             else:
                 ready += (free := self._screened(span))
                 half_is_out |= is_half and bool(free)
-        return ready
+        return self._apart_from_trials(ready, lent)
+
+    def _apart_from_trials(self, ready: list[Span], lent: Sequence[Span]) -> list[Span]:
+        """While a death could convict a sample, its stream's other suspects wait."""
+        streams = {*map(self.stream_of, filter(quarantine.is_sole_suspect, (*ready, *lent)))}
+        if not streams:
+            return ready
+        free: list[Span] = []
+        for span in ready:
+            is_other = span.record.lost and not quarantine.is_sole_suspect(span)
+            (self.quarantine if is_other and self.stream_of(span) in streams else free).append(span)
+        return free
+
+    def donors(self, home: Span) -> Iterator[Span]:
+        """Takes out, one by one, unsuspected batches that have a source in the same epoch as that.
+
+        The caller must `put` back what it does not use.
+        """
+        stream, drawn = self.stream_of(home), self.order.drawn(home.start).items()
+
+        def fits(position: int) -> bool:
+            return not drawn.isdisjoint(self.order.drawn(position).items())
+
+        def take_one(_: int) -> Span | None:
+            self._release_outdated()
+            if self.has_fresh(stream) and fits(self.supply.nexts[stream]):
+                is_reserved = self.supply.reserved[stream]
+                return (
+                    self.reserves.take_any(stream) if is_reserved else self._take_fresh(stream, 1)
+                )
+            span = self._take_returned(stream, 1)
+            if span and (span.carried or not fits(span.start)):
+                self.put([span])
+                return None
+            return span
+
+        self._note_dangerous(())
+        while True:
+            spares = (s for s in self.quarantine if s.is_spare and self.stream_of(s) == stream)
+            if spare := next((each for each in spares if fits(each.start)), None):
+                self.quarantine.remove(spare)
+                yield spare
+            elif taken := self._take(1, take_one):
+                yield from taken
+            else:
+                return
 
     def take(self, count: int, stream: int = 0) -> list[Span]:
         """Takes out up to so many batches that have no record: returned ones, then fresh ones."""
@@ -345,27 +419,42 @@ class BatchPool:
         out = (span for span in (*self.quarantine, *lent) if quarantine.is_dangerous(span.record))
         self._dangerous = [span for span in out if self.order.exists(span.start)]
         self._dangerous_epochs = sorted({*map(self.epoch_of, self._dangerous)})
-        self._dangerous_samples = {}
+        self._dangerous_samples, self._stuck = {}, []
+        if any(span.record.parked for span in self._dangerous):
+            stuck = set[int]()
+            for span in sorted((s for s in self._dangerous if s.record.owed), key=_START):
+                own = self.order.suspects(span)
+                if span.record.parked == Parked.FOR_A_JOINER or not stuck.isdisjoint(own):
+                    self._stuck.append(span)
+                    stuck.update(own)
 
-    def _barring_samples(self, span: Span, owed_only: bool = False) -> frozenset[int]:
-        """Those of other epochs' dangerous batches. Among those, the earliest goes first."""
+    def _barring_samples(self, span: Span, lasting: bool = False) -> frozenset[int]:
+        """Those of other epochs' dangerous batches. Among those, the earliest goes first.
+
+        A `lasting` one has no verdict until another worker comes.
+        """
         if not self._dangerous:
             return frozenset()
         own, is_rival = self.epoch_of(span), quarantine.is_dangerous(span.record)
         epochs = [e for e in self._dangerous_epochs if e < own or (e > own and not is_rival)]
-        if (key := (owed_only, *epochs)) not in self._dangerous_samples:
+        if (key := (lasting, self._alone, *epochs)) not in self._dangerous_samples:
+            owed = (each for each in self._dangerous if each.record.owed)
+            barring = (owed if self._alone else self._stuck) if lasting else self._dangerous
             self._dangerous_samples[key] = frozenset(
                 index
-                for each in self._dangerous
-                if self.epoch_of(each) in epochs and (each.record.owed or not owed_only)
-                for index in self.order.samples(each)
+                for each in barring
+                if self.epoch_of(each) in epochs
+                for index in self.order.suspects(each)
             )
         return self._dangerous_samples[key]
 
-    def _is_kept_from_last_worker(self, span: Span) -> bool:
-        if not self._alone:
-            return False
-        return span.record.spared or bool(self.order.find(span, self._barring_samples(span)))
+    def _is_kept_back(self, span: Span) -> bool:
+        """Whether an owed batch waits for something that may never come."""
+        if span.record.parked:
+            return span.record.parked not in (Parked.DUE, Parked.REST)
+        if self._alone and span.record.spared:
+            return True
+        return bool(self.order.find(span, self._barring_samples(span, lasting=not self._alone)))
 
     def _screened(self, span: Span) -> list[Span]:
         """The pieces that may be dealt, without their banned samples. The rest go to quarantine."""
@@ -380,16 +469,20 @@ class BatchPool:
             left_out = banned.get(at, [])
             self.skipped += len(left_out)
             suspect = [index for index in barring.get(at, ()) if index not in left_out]
-            # The last worker would wait for good. It trains on the rest of the batch instead.
-            may_split = suspect and self._alone and not whole.record.owed
-            may_owe = may_split and self._barring_samples(span, owed_only=True).issuperset(suspect)
+            # It could wait for good, so the rest of the batch is trained on.
+            may_split = suspect and not whole.record.owed
+            may_owe = may_split and self._barring_samples(span, lasting=True).issuperset(suspect)
             if may_owe and self._owe(whole, suspect):
                 left_out, suspect = left_out + suspect, []
             piece = whole.noting(without=(*whole.record.without, *left_out))
             if suspect:
                 self.quarantine.append(piece)
                 self._barred.append(piece)
-            elif not left_out or self.order.samples(piece):
+            elif not left_out:
+                free.append(piece)
+            elif len(rest := self.order.samples(piece)) == 1 and not piece.carried:
+                self.quarantine.append(piece.as_spare(rest))  # BatchNorm refuses a batch of one.
+            elif rest:
                 free.append(piece)
         return free
 

@@ -29,7 +29,7 @@ first loss scale, and still gets past a long stretch of bad data."""
 _FEW_BATCHES, SURE_STRIKES = 4, 2
 """A death is two strikes if its worker can have been on only a few batches, and otherwise one."""
 MAX_STRIKES, _MAX_LOST = 5, 16
-"""The first convicts a batch in a calm group, and so many deaths do in any."""
+"""The first parks a batch in a calm group, and so many deaths do in any."""
 _EARLY_LEASES, _SPELL, _MOST_EARLY = 4, 6, 32
 """A death is early if its worker had been through fewer than so many leases. It takes so many of
 those to make a spell. See journal/bugs/short-lives-give-up-sound-batches.md."""
@@ -66,6 +66,17 @@ def is_deadly_half(record: Record) -> bool:
     return record.half and record.lost > 1
 
 
+def is_sole_suspect(span: Span) -> bool:
+    """Whether a death on it could convict a sample."""
+    record = span.record
+    return record.trial and record.lost > 0 and span.size - record.fillers == 1
+
+
+def may_be_chance(record: Record) -> bool:
+    """Whether no death has pointed at the batch alone, and it has yet to have its last try."""
+    return not (record.retried or record.raised) and record.strikes < SURE_STRIKES * record.lost
+
+
 def patience_s(batch: Span | None) -> float:
     """How long a trainer may take over it before it counts as hung, if it is known to be slow."""
     overruns = batch.record.overruns if batch else 0
@@ -81,6 +92,8 @@ def held_size(batch: Span | None) -> float:
 
 def survived(span: Span) -> Span:
     """A worker has been through these batches and lives, so they did not kill the others."""
+    if span.record.lost:
+        span = span.noting(trial=False, fillers=0, rounds=0, proofs=0, retried=False, apart=False)
     return span.noting(
         missing=(), lost=0, strikes=0, counted=0, unlucky=0, spared=False, raised=False, since=0
     )
@@ -99,10 +112,18 @@ def of_half(record: Record) -> Record:
     return Record(
         half=True,
         doubts=doubts,
+        traced=min(record.traced, doubts),
         shown=record.shown,
         unlucky=record.unlucky,
         **{name: getattr(record, name) for name in kept},
     )
+
+
+def of_trial(record: Record) -> Record:
+    """Like a half, and what the earlier trials have shown goes with it."""
+    kept = {name: getattr(record, name) for name in ("rounds", "proofs", "retried")}
+    half = of_half(record)
+    return replace(half, trial=True, traced=half.doubts, **kept)
 
 
 class Health:
@@ -127,6 +148,16 @@ class Health:
         """How many batches each member has been through under leases that have ended."""
         self.early: int = saved.get("early", 0)
         """By how many the early deaths have lately outnumbered the others."""
+        self._succeeded: dict[str, bool] = {}
+        """Those that have had a batch used in this step, and whether it was their first."""
+
+    @property
+    def succeeded(self) -> Collection[str]:
+        return self._succeeded
+
+    @property
+    def newly_proven(self) -> Collection[str]:
+        return [name for name, is_first in self._succeeded.items() if is_first]
 
     def saved(self) -> dict[str, Any]:
         public = {name: value for name, value in vars(self).items() if not name.startswith("_")}
@@ -135,6 +166,7 @@ class Health:
     def note_success(self, name: str) -> None:
         self.trained, self.successes = True, self._successes_before + 1
         self.failing.pop(name, None)
+        self._succeeded.setdefault(name, name not in self.proven)
         if name not in self.proven:
             self.proven.add(name)
             self.unfit = [each for each in self.unfit if each != name]
@@ -155,6 +187,9 @@ class Health:
 
     def looks_broken(self, name: str) -> bool:
         return self.failing.get(name, 0) is None
+
+    def broken(self) -> set[str]:
+        return set(filter(self.looks_broken, self.failing))
 
     def all_look_broken(self) -> bool:
         return bool(self.proven) and all(map(self.looks_broken, self.proven))
@@ -180,21 +215,28 @@ class Health:
             return batch, True
         return batch, doubts + len(faults) >= MAX_FAILURES and len(workers) >= witnesses
 
-    def waits(self, record: Record, step: int, alone: bool, pressing: bool, pace: int) -> bool:
+    def waits(
+        self, record: Record, step: int, alone: bool, pressing: bool, pace: int, is_last: bool
+    ) -> bool:
         """Whether a batch is held back. It is `pressing` once its epoch has no fresh batch left.
 
-        Where a step is a round of `pace` batches, the first two waits count those.
+        Where a step is a round of `pace` batches, the first two waits count those. If it `is_last`,
+        its readers have no fresh batch at all.
         """
         lost, waited = record.lost, step - record.since
-        if step < record.due or len(record.missing) > (0 if lost else 1):
+        if record.parked or step < record.due or len(record.missing) > (0 if lost else 1):
             return True
         if alone and record.spared:
             return True
         # If it is what ends them early after all, they now get old enough to show that.
-        if record.unlucky and waited * pace < min(2**record.unlucky, _PATIENCE_STEPS):
+        if (
+            record.unlucky
+            and not is_last
+            and waited * pace < min(2**record.unlucky, _PATIENCE_STEPS)
+        ):
             return True
         if lost > 1:  # A wave that has shown itself need not be waited for.
-            wait_steps = WAIT_STEPS if record.spared else _FIRST_WAIT_STEPS
+            wait_steps = WAIT_STEPS if record.spared and not record.trial else _FIRST_WAIT_STEPS
             return waited * (pace if lost == 2 else 1) < wait_steps
         return lost == 1 and not pressing and (alone or waited * pace < _FIRST_WAIT_STEPS)
 
@@ -203,14 +245,14 @@ class Health:
         return not (record.raised or record.owed) and self.deaths - record.counted >= _WAVE
 
     def strikes_left(self, record: Record) -> int:
-        """Until the batch is convicted. Other workers' deaths earn it more attempts.
+        """Until the batch is parked. Other workers' deaths earn it more attempts.
 
         Each of those does if its own deaths were among many batches, since a preemption easily
         hits a long lease. Otherwise each doubling of them does.
         """
         others, lost = max(self.deaths - record.counted, 0), record.lost - record.unlucky
         attempts = others.bit_length() if record.strikes == SURE_STRIKES * lost else others
-        by_count = (_MAX_LOST - lost) * SURE_STRIKES
+        by_count = (_MAX_LOST - record.lost) * SURE_STRIKES
         return min(MAX_STRIKES + SURE_STRIKES * attempts - record.strikes, by_count)
 
     def count_deaths(
@@ -229,17 +271,21 @@ class Health:
         """
         departed, said = set(update.departed), update.farewells
         died = [name for name in dict.fromkeys(update.departed) if said.get(name) != IN_ORDER]
-        victims, held = [], Counter[str]()
+        victims, held, suspects, on_trial = [], Counter[str](), Counter[str](), set[str]()
         for span in spans:
             gone = (name for name in span.record.missing if name in departed)
             victims.append(names := [n for n in gone if n not in said or said[n] == seed_of(span)])
+            on_trial.update(names if span.record.trial else ())
             for name in names:
                 held[name] += span.count
+                suspects[name] += span.count * (span.record.lost > 0)
         strikes = {name: SURE_STRIKES if n <= _FEW_BATCHES else 1 for name, n in held.items()}
         vague = [name for name, count in strikes.items() if count < SURE_STRIKES]
         early = [name for name in vague if name in young]
         self.early //= 1 if (step + 1) % _SPELL_STEPS else 2
-        self.early = min(max(self.early + 2 * len(early) - len(vague), 0), _MOST_EARLY)
+        # A trial follows each replacement, so its deaths would make a spell by themselves.
+        lead = sum(1 if name in young else -1 for name in vague if name not in on_trial)
+        self.early = min(max(self.early + lead, 0), _MOST_EARLY)
         strikes |= dict.fromkeys(early if self.lives_are_short else (), 0)
         # A death on a known suspect is not counted, or two fatal samples would excuse each other.
         unrelated = set(died).difference(
@@ -257,6 +303,10 @@ class Health:
             for name in names:
                 raised = name in said and name not in self.unfit
                 record = self._with_death(record, step, strikes[name], name in unrelated, raised)
+                is_sole = span.count == 1 and suspects[name] == (span.record.lost > 0)
+                record = replace(
+                    record, apart=is_sole and strikes[name] > 0 and name in self.proven
+                )
             patient = step - record.since < _PATIENCE_STEPS
             missing = [n for n in record.missing if n in still_absent and (patient or n in hung)]
             since = record.since if missing or record.lost else 0

@@ -86,6 +86,16 @@ class Reserves:
         shelf.room = min(max(terms.room, shelf.room - step), shelf.room + step)
         return span
 
+    def take_any(self, stream: int) -> Span:
+        """The last batch of the largest. The stream must have some."""
+        shelf = self._shelves[stream]
+        name = max(shelf.spans, key=lambda each: shelf.spans[each][1])
+        start, count = shelf.spans.pop(name)
+        if count > 1:
+            shelf.spans[name] = start, count - 1
+        self._supply.deal_reserved(stream, shelf.size)
+        return Span(start + (count - 1) * shelf.size, shelf.size)
+
     def release(self, only_outdated: bool = False) -> list[Span]:
         """Gives them up, which deals their batches. The caller must put those in the pool."""
         supply, found = self._supply, list[Span]()

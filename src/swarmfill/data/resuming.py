@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from swarmfill.data import balance, ledger, old_samplers, parts, revising, sources
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
-from swarmfill.data.spans import Record, Span, trimmed
+from swarmfill.data.spans import Parked, Record, Span, trimmed
 from swarmfill.data.supply import Supply, dealt_in
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
@@ -55,13 +55,14 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "reserves": "",  # Each stream's `Shelf`, as text.
         "reserved": [],  # How many samples each of those holds.
         "balance": "",  # Each stream's `Tally`.
-        "aside": [],  # Spans of the present epoch that wait for its end, as text and in order.
+        "aside": [],  # Spans that wait for the end of a source's epoch, as text and in order.
         "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
-        "owed": 0,  # How many samples the last worker was spared.
+        "owed": 0,  # How many samples are parked, or were kept from the last worker.
         "retrying": False,  # Some of those can be dealt, or have been.
         "health": Health({}).saved(),
         "fatal": [],  # The samples that are out for the rest of the run.
         "skipped": 0,
+        "skipped_in": {},  # By source, those that failed there.
         "lead": 0,  # How many batches the leases may come to hold: see `ledger.lead`.
         "passed_over": 0,  # How many samples restores have skipped.
     }
@@ -85,7 +86,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
 
 def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
-        return {"parts": [], "reserves": "", "reserved": []} | copied(saved)
+        return {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}} | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (
@@ -142,11 +143,19 @@ def resumed(
         _put_in_size(moved, pool, state["batch_size"])
         pool.commit()
     pool = BatchPool(state)
+    pool.quarantine = list(map(_due, pool.quarantine))
     if (size := state["batch_size"]) != old_size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
         _put_in_size([*pool.take_all(), *_before_scraps(pool.supply)], pool, size)
     pool.commit()
     return state
+
+
+def _due(span: Span) -> Span:
+    """A restore may have mended the program or the data, so what is parked gets another try."""
+    if not span.record.parked:
+        return span
+    return span.noting(parked=Parked.REST if span.is_spare else Parked.DUE, rounds=0)
 
 
 def is_same(ours: Any, theirs: Any) -> bool:
@@ -203,12 +212,16 @@ def _put_in_size(found: Iterable[Span], pool: BatchPool, size: int) -> None:
 
 
 def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:
-    """Batches with nothing against them. Neighbors that the same parts lack become one."""
+    """Batches with no count against them. Neighbors that the same parts lack become one."""
     joined: list[Span] = []
     batches = (batch for span in found for batch in span.unlike_batches())
     for batch in sorted(batches, key=lambda each: each.start):
         old, last = batch.record, joined[-1] if joined else None
         new = batch.with_record(Record(old.without, old.only, owed=old.owed))
+        if old.spared:  # The last worker still does not get it.
+            new = new.noting(lost=1, spared=True, raised=old.raised)
+        elif batch.is_spare:
+            new = new.noting(parked=Parked.REST)
         follows = last and last.stop == new.start > pool.epoch_of(new) and not old.only
         if last and follows and (last.carried, last.noted) == (new.carried, new.noted):
             joined[-1] = replace(last, size=last.size + new.size)

@@ -9,14 +9,14 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from swarmfill.data import batch_notes, catalog, ledger, resuming, sources, spans, standing
+from swarmfill.data import aside, batch_notes, catalog, ledger, resuming, sources, spans, standing
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.leases import Lease
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.outages import Usual
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.settling import Settlement
-from swarmfill.data.sources import Declared, Source, whole
+from swarmfill.data.sources import PLAIN, Declared, Source, whole
 from swarmfill.data.spans import Span
 from swarmfill.errors import ConfigError
 from swarmfill.ops.report import SourceShare
@@ -40,7 +40,11 @@ class Batch(list[int]):
     """A 32-bit seed for the batch's random augmentation. It is the same on every worker."""
     faults = 0
     """How often workers have already blamed it."""
-    _names: Sequence[str] = (sources.PLAIN,)
+    failing_since = 0
+    """For adapters: when a worker put it off for an outage, in seconds since the epoch, or 0."""
+    is_urgent = False
+    """For adapters: it cannot be put off again."""
+    _names: Sequence[str] = (PLAIN,)
 
     @property
     def located(self) -> list[tuple[str, int]]:
@@ -116,8 +120,8 @@ class Sampler:
         """Whether the program has asked for a batch of the coming step. It is not replicated."""
         self.leftover: object = None
         """What a DiLoCo's worker has left for the next adapter in this process."""
-        self.usual_reads = Usual()
-        """How reads have fared here, or on the donor. It is seeded, and not replicated."""
+        self.usual_reads: dict[str, Usual] = {}
+        """By source, how reads have fared here, or on the donor. It is seeded, not replicated."""
         self.in_hand = 0
         """The position in `lease` of the batch that the next `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
@@ -138,6 +142,12 @@ class Sampler:
     def sources(self) -> dict[str, Declared]:
         """For adapters: those of a mixture, as this worker has declared them."""
         return _sources(self._settings)
+
+    @property
+    def lengths(self) -> dict[str, int]:
+        """For adapters: by source, also for a plain sampler."""
+        declared = sources.declared_in(self._settings)
+        return {name: each.length for name, each in declared.items() if each}
 
     def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
@@ -247,9 +257,9 @@ class Sampler:
 
     @property
     def owed(self) -> int:
-        """How many samples wait for another worker, and do not keep the run from ending.
+        """How many samples wait for another try, and do not keep the run from ending.
 
-        They were withheld from the last worker, or belong to a lab whose workers are all held back.
+        They were not shown to be bad, or belong to a lab that has no sound worker.
         """
         return standing.owed(dict(self._shown().state))
 
@@ -303,11 +313,13 @@ class Sampler:
         state = self.state.copy()  # Another thread may be advancing it.
         return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
-    def failures(self) -> tuple[int, int]:
-        """How many samples are given up or put aside, and how many the run has been through."""
-        state = dict(self._shown().state)
-        through = standing.settled(state) - state["passed_over"]
-        return state["skipped"] + len(state["aside"]), max(through, 0)
+    def failures(self, source: str = PLAIN) -> tuple[int, int]:
+        """How many of its samples are given up or put aside, and how many the run is through."""
+        return standing.failures(dict(self._shown().state), source)
+
+    def may_put_off(self) -> bool:
+        """Whether a worker may pass over a batch in an outage. By rank, that would cost a step."""
+        return bool(self.lease) and aside.count_put_off(self.state["aside"]) < aside.MOST
 
     def faces_suspect(self) -> bool:
         """Whether the only worker's next batch is one on which another worker was lost."""
@@ -424,4 +436,5 @@ def _indices(batch: Span | None, order: SampleOrder) -> Batch:
         min(indices.epochs.values(), default=0),
         len(batch.record.faults),
     )
+    indices.failing_since, indices.is_urgent = batch.record.failing_since, batch.record.urgent
     return indices

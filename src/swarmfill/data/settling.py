@@ -7,23 +7,21 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from swarmfill.data import quarantine
+from swarmfill.data import aside, quarantine
 from swarmfill.data.batch_notes import Note
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.spans import Record, Span
+from swarmfill.data.trials import LEAST_BATCH, Trials
 from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
-
-_LEAST_HALF = 2
-"""BatchNorm refuses a batch of one."""
 
 
 class Settlement:
     """Tell it what became of each worker's batches, and then `finish`."""
 
     def __init__(self, pool: BatchPool, update: Update, has_short_batches: bool) -> None:
-        self._pool, self._update, self._has_short_batches = pool, update, has_short_batches
+        self._pool, self._update, self._trials = pool, update, Trials(pool, has_short_batches)
         self._were_absent = set(pool.health.absent)
         self.overflows = 0
         """How many it has traced to a bad batch."""
@@ -57,7 +55,9 @@ class Settlement:
             own = (at - span.serial for at in notes if 0 <= at - span.serial < span.count)
             for _, piece in span.isolated(range(span.count) if failure else own):
                 note = notes.get(piece.serial, failure)
-                if note and pool.order.samples(piece):
+                if note and note.put_off_at:
+                    pool.put([self._put_off(piece, note)])
+                elif note and pool.order.samples(piece):
                     failed.append((piece, note))
                 else:
                     used.append(piece)
@@ -68,14 +68,15 @@ class Settlement:
             pool.health.note_success(name)
         elif starts := [piece.start for piece, _ in failed if not piece.record.shown]:
             pool.health.note_no_success(name, starts[0])
+        suspects = sum(bool(piece.record.workers or piece.record.trial) for piece, _ in failed)
         for piece, note in failed:
             size = self._witnesses(piece)
             batch, convicted = pool.health.count_failure(piece, name, note, size)
             if convicted:
-                pool.put(rest := self._give_up(batch, note))
-                self.overflows = max(self.overflows, 0 if rest else batch.record.doubts)
+                self._convict(batch, name, note, note is not failure or suspects <= 1)
             elif note.samples and len(batch.record.faults) == quarantine.MAX_FAULTS - 1:
-                pool.put([batch.noting(aside=not (batch.record.owed or pool.is_pressing(batch)))])
+                is_owed = batch.record.owed
+                pool.put([batch if is_owed else aside.set_aside(batch, pool.order, note.samples)])
             elif note is failure and together:
                 pool.put([quarantine.scattered(batch, pool.step)])
             else:
@@ -106,11 +107,13 @@ class Settlement:
         terms = update, absent, hung, pool.step, pool.order.seed, self.young
         judged = pool.health.count_deaths([*lent, *missing], *terms)
         pool.set_size(size := update.size - len(update.departed))
-        pool.quarantine = []
-        for span in others:
-            pool.quarantine += self._sentenced(span, size == 1)
-        for span in judged[len(lent) :]:
-            pool.put(self._sentenced(span, size == 1))
+        pool.quarantine = [self._spared(span, size == 1) for span in others]
+        for before, span in zip(missing, judged[len(lent) :], strict=True):
+            if span.record.lost > before.record.lost:
+                self._sentence(span, size == 1)
+            else:
+                pool.put([self._spared(span, size == 1)])
+        self._trials.wake()
         pool.step += 1
         return judged[: len(lent)]
 
@@ -123,24 +126,24 @@ class Settlement:
         members = {*update.contributors, *update.nonfinite, *update.absent}.difference(held)
         return len(pool.catalog.readers(stream, tuple(members)))
 
-    def _sentenced(self, span: Span, alone: bool) -> list[Span]:
-        """What is left of it, after the deaths that it has been through."""
+    def _sentence(self, span: Span, alone: bool) -> None:
+        """It has just lost a worker."""
+        pool, record = self._pool, span.record
+        if (strikes_left := pool.health.strikes_left(record)) <= 0:
+            return self._trials.died(span)
+        # A batch that is too large for the memory may fit in halves.
+        is_cut = strikes_left == 1 and not record.half
+        if is_cut and (halves := [half for each in span.batches() for half in self._halves(each)]):
+            return pool.put(half.noting(spared=True) for half in halves)
+        return pool.put([self._spared(span, alone)])
+
+    def _spared(self, span: Span, alone: bool) -> Span:
+        """With what its deaths now mean for the last worker."""
         pool, record = self._pool, span.record
         if not record.lost:
-            return [span]
-        is_hit = record.since == pool.step
-        if is_hit and pool.health.strikes_left(record) <= 0:
-            # For the later epochs too, or it would cost as many workers in each.
-            samples = pool.order.samples(span)
-            pool.skip(samples, f"for the rest of the run, since {record.lost} workers died on them")
-            pool.banned = pool.banned.union(samples)
-            return []
-        # A batch that is too large for the memory may fit in halves.
-        is_cut = is_hit and pool.health.strikes_left(record) == 1 and not record.half
-        if is_cut and (halves := [half for each in span.batches() for half in self._halves(each)]):
-            return [half.noting(spared=True) for half in halves]
+            return span
         if record.spared and pool.health.is_excused(record):
-            return [span.noting(spared=False)]
+            return span.noting(spared=False)
         has_waited = pool.step - record.since >= quarantine.WAIT_STEPS and pool.is_pressing(span)
         if alone and has_waited and record.spared and not record.owed:
             log.warning(
@@ -148,28 +151,34 @@ class Settlement:
                 "They are owed until it has company, also after a restore: %s",
                 pool.order.named(pool.order.samples(span)),
             )
-            return [span.noting(owed=True)]
-        return [span]
+            return span.noting(owed=True)
+        return span
 
-    def _give_up(self, batch: Span, note: Note) -> list[Span]:
-        """Gives up as little of it as it can, and gives what is to be tried again."""
+    def _put_off(self, batch: Span, note: Note) -> Span:
+        batch = batch.noting(failing_since=batch.record.failing_since or note.put_off_at)
+        if batch.record.owed:
+            return batch.noting(urgent=True)
+        batch = aside.set_aside(batch, self._pool.order, note.samples)
+        return batch.noting(put_off=self._pool.step + aside.PUT_OFF_STEPS)
+
+    def _convict(self, batch: Span, name: str, note: Note, is_apart: bool) -> None:
+        """A sample that a worker names has failed alone there, while others could be read."""
         pool, record = self._pool, batch.record
-        samples, where = pool.order.samples(batch), " and ".join(record.workers)
+        samples = pool.order.samples(batch)
         pairs = zip(samples, pool.order.shown(samples), strict=True)
-        named = [index for index, shown in pairs if shown in note.samples]
+        if named := [index for index, shown in pairs if shown in note.samples]:
+            pool.skip(named, f"which failed on {' and '.join(record.workers)}")
+        else:
+            self._trials.failed(batch, name, is_apart)
         if 0 < len(named) < len(samples):
-            pool.skip(named, f"which failed on {where}")
             without = (*record.without, *named)
-            return [batch.with_record(Record(without, record.only, owed=record.owed))]
-        # A program whose batches are all full may rely on that, and would crash on a half.
-        if not named and self._has_short_batches and (halves := self._halves(batch)):
-            return halves
-        pool.skip(samples, f"whose batch failed on {where}")
-        return []
+            pool.put([batch.with_record(Record(without, record.only, owed=record.owed))])
+        else:
+            self.overflows = max(self.overflows, record.doubts - record.traced)
 
     def _halves(self, batch: Span) -> list[Span]:
         middle, record = batch.size // 2, quarantine.of_half(batch.record)
-        if middle < _LEAST_HALF:
+        if middle < LEAST_BATCH:
             return []
         only, halves = batch.record.only, []
         for first, stop in (0, middle), (middle, batch.size):

@@ -6,9 +6,10 @@ together in one span until their fates differ, so that no step has to visit each
 
 from __future__ import annotations
 
+import enum
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -16,6 +17,24 @@ from msgspec.structs import replace
 
 MAX_CARRIED = 255
 """The most batches in a span that some parts have carried, since a byte counts them."""
+
+
+class Parked(enum.IntEnum):
+    """What an owed batch waits for. The numbers are stored. `trials` has the rules."""
+
+    NO = 0
+    DUE = 1
+    """The next step, since the run was restored."""
+    FOR_A_JOINER = 2
+    """It has cost workers, so a new one must have come and trained."""
+    FOR_A_SUCCESS = 3
+    """It has failed on workers on which everything does."""
+    FOR_A_RESTORE = 4
+    """Its epoch had no sample left to fill a trial with."""
+    REST = 5
+    """Its samples are sound, and too few for a batch. The next step looks for more."""
+    SPARE = 6
+    """The same, once no more were found."""
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -28,12 +47,26 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     half: bool = False
     """It was cut from a larger batch."""
     owed: bool = False
-    """The last worker was spared it, so its epoch does not wait for it."""
+    """It is parked or kept from the last worker, or was, so its epoch does not wait for it."""
+    parked: Parked = Parked.NO
+
+    trial: bool = False
+    """It is a piece of a batch that had failed enough, and is to show which samples are bad."""
+    fillers: int = 0
+    """How many samples at the end of `only` are no suspects."""
+    rounds: int = 0
+    """How often it has failed enough with a sole suspect."""
+    proofs: int = 0
+    """How many of those times were on a sound worker, and apart from other suspects."""
+    retried: bool = False
+    """After its deaths, it has had its try at its epoch's end."""
 
     faults: tuple[str, ...] = ()
     """The workers on which it last failed for no other reason."""
     doubts: int = 0
     """Its other failures that count."""
+    traced: int = 0
+    """How many of those were already traced to it, or to the batch that it was cut from."""
     excused: int = 0
     """Its failures on broken workers since the last one that counted."""
     workers: tuple[str, ...] = ()
@@ -46,7 +79,15 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     due: int = 0
     """It is not handed out before this step."""
     aside: bool = False
-    """It could not be read, and its last try waits for its epoch's end, in case of an outage."""
+    """It could not be read, and its next try waits for its epoch's end, in case of an outage."""
+    awaits: tuple[tuple[int, int], ...] = ()
+    """The slots of the sources that failed, and the positions at which those epochs end."""
+    put_off: int = 0
+    """The step at which it returns, if it is aside with no blame since an outage was likely."""
+    failing_since: int = 0
+    """When it was first put off, in seconds of that worker's wall clock."""
+    urgent: bool = False
+    """It was put off until its epoch's end, so now its worker must wait for the storage."""
 
     missing: tuple[str, ...] = ()
     """The workers that have been absent since they got it, and may yet turn out to be late."""
@@ -62,6 +103,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """There is so much against it that the last worker does not get it."""
     raised: bool = False
     """One of those workers said that it had raised an exception on this batch."""
+    apart: bool = False
+    """The last of those workers had trained on other batches, and held no other suspect."""
     since: int = 0
     """The step at which `missing` or `lost` last grew."""
     overruns: int = 0
@@ -128,6 +171,15 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def with_record(self, record: Record) -> Span:
         return replace(self, noted=None if record == _EMPTY else record)
+
+    @property
+    def is_spare(self) -> bool:
+        return self.record.parked in (Parked.REST, Parked.SPARE)
+
+    def as_spare(self, samples: Sequence[int], until: Parked = Parked.REST) -> Span:
+        """Those samples in its place, as too few for a batch."""
+        record = Record(only=tuple(samples), owed=True, parked=until)
+        return Span(self.start, len(samples), noted=record)
 
     @property
     def mask(self) -> int:

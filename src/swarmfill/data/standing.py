@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import bisect
 import functools
 import math
 from collections.abc import Mapping
 from typing import Any
 
-from swarmfill.data import balance, catalog, phases, spans
-from swarmfill.data.catalog import Catalog
+from swarmfill.data import aside, balance, catalog, phases, spans
+from swarmfill.data.catalog import STREAM_SPACE, Catalog
 from swarmfill.data.supply import Supply, dealt_in
 from swarmfill.ops.report import SourceShare
 
@@ -19,7 +20,7 @@ def is_done(state: Mapping[str, Any]) -> bool:
 
 
 def owed(state: Mapping[str, Any]) -> int:
-    """What the last worker was spared, and what is left of the streams that a run ends without."""
+    """What is parked or kept from the last worker, and what given-up streams have left."""
     if not ((given_up := balance.given_up(state["balance"])) and is_done(state)):
         return int(state["owed"])
     supply, texts = Supply(state), (*state["returned"], *state["quarantine"], *state["aside"])
@@ -41,11 +42,26 @@ def settled(state: Mapping[str, Any]) -> int:
     return max(dealt_in({**state, "next": first, "lab_next": others, "reserved": ()}), 0)
 
 
+def failures(state: Mapping[str, Any], name: str) -> tuple[int, int]:
+    """How many of that source's samples are given up or put aside, and of how many."""
+    supply, through = Supply(state), settled(state)
+    slot = supply.catalog.names.index(name)
+    blamed, read = aside.count_blamed(state["aside"], slot), max(through - state["passed_over"], 0)
+    if len(supply.catalog.sources) == 1:
+        return state["skipped"] + blamed, read
+    first = _firsts(state)[supply.catalog.sources[slot].stream]
+    phase = supply.order.phase(first)
+    own = phase.reached(first).get(slot, 0) if phase else supply.reached()[slot]
+    return state["skipped_in"].get(name, 0) + blamed, own * read // max(through, 1)
+
+
 def least_epoch(state: Mapping[str, Any]) -> int:
     supply, texts = Supply(state), state["phases"]
     reached = supply.reached()
     # A source that has changed its labs may have unused samples in several streams and phases.
-    for first, fresh in zip(_firsts(state), supply.nexts, strict=True):
+    for stream, (unused, fresh) in enumerate(zip(_firsts(state), supply.nexts, strict=True)):
+        at = bisect.bisect(state["aside"], spans.key_of(stream * STREAM_SPACE))
+        first = min((unused, *map(spans.turn_of, state["aside"][at : at + 1])))
         since, until = (phases.place_of(texts, each) for each in (first, fresh))
         for phase in map(phases.from_text, texts[max(since, 0) : until + 1]):
             given = zip(phase.reached(max(first, phase.start)).items(), phase.counts, strict=True)

@@ -37,9 +37,9 @@ class SourceWatch:
             if now - self._unread_since[each.name] > _NOTABLE_S:
                 self._unread_since[each.name] = math.inf
                 log.warning(
-                    "No worker of %s is here to read the source %r, or each one is held back. The "
+                    "No worker of %s is here to read the source %r, or none of them is sound. The "
                     "others train on. At the end, the run waits for a lab that is absent, and "
-                    "leaves the samples of one that is held back as `sampler.owed`. Start a sound "
+                    "leaves the samples of one that is not sound as `sampler.owed`. Start a sound "
                     "worker there, or drop the source at a handover.",
                     *(" or ".join(each.labs), each.name),
                 )

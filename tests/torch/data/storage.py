@@ -16,6 +16,7 @@ class Storage:
         self.now_s = self.waited_s = self.read_s = self._back_at_s = 0.0
         self.ruined, self._is_away = (), bool
         clock = SimpleNamespace(monotonic=lambda: self.now_s, sleep=self._sleep)
+        clock.time = lambda: 1.8e9 + self.now_s
         monkeypatch.setattr(loader, "time", clock)
 
     def go_away(self, is_away):

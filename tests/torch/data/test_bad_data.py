@@ -55,7 +55,7 @@ def run(configs, members, dataset, factor=lambda batch: 1):
     counts = collections.Counter(itertools.chain(*together(configs, [m[1] for m in members], loop)))
     missed = (members[0][0][0] == 0).nonzero().flatten().tolist()
     assert set(counts.values()) == {1} and counts.keys() == set(range(LENGTH)) - set(missed)
-    assert {each[1].sampler.skipped for each in members} == {len(missed)}
+    assert {each[1].sampler.skipped + each[1].sampler.owed for each in members} == {len(missed)}
     return missed
 
 
@@ -76,10 +76,10 @@ def test_an_unreadable_sample_costs_no_worker_and_no_other_sample(configs, inner
 
 
 @schemes
-def test_a_sample_that_is_never_finite_is_counted_as_skipped(configs, inner_steps):
+def test_a_sample_that_is_never_finite_is_skipped_alone_or_owed(configs, inner_steps):
     members = [job(inner_steps) for _ in range(2)]
     missed = run(configs, members, range(LENGTH), lambda batch: math.nan if 7 in batch else 1)
-    assert 7 in missed and len(missed) == 2
+    assert 7 in missed and len(missed) <= 2 and members[0][1].sampler.skipped == (missed == [7])
 
 
 def test_the_scale_comes_back_once_a_bad_batch_is_given_up(configs):

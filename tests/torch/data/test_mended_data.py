@@ -14,18 +14,18 @@ def test_nor_does_it_cost_another_in_a_long_run(monkeypatch, kind):
     reader = train(sampler, storage, 60, collate_fn=without_nones)
     waited_s = storage.waited_s
     train(sampler, storage, 1000, reader)
-    assert storage.waited_s == waited_s and sampler.usual_reads.lasting_share
+    assert storage.waited_s == waited_s and sampler.usual_reads["data"].lasting_share
 
 
 def test_one_lucky_check_does_not_take_a_small_share_for_mended(monkeypatch):
     storage, sampler = Storage(monkeypatch), Sampler(Storage.length, 4, shuffle=False)
     storage.ruined, storage.read_s = range(100_000, 100_400), 20.0
-    sampler.usual_reads = Usual(2, 1000, 0.002)
+    sampler.usual_reads = {"data": Usual(2, 1000, 0.002)}
     reader = train(sampler, storage, 50)
-    assert sampler.usual_reads.lasting_share
+    assert sampler.usual_reads["data"].lasting_share
     storage.ruined = ()
     train(sampler, storage, 50, reader)
-    assert not sampler.usual_reads.lasting_share
+    assert not sampler.usual_reads["data"].lasting_share
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -9,6 +9,8 @@ from torch.utils.data import IterableDataset
 
 import swarmfill
 from swarmfill import ConfigError, LayoutMismatch, Sampler, Source
+from swarmfill.data import outages
+from swarmfill.data.outages import Usual
 from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.data.loader import Loader
@@ -197,6 +199,35 @@ def test_a_bad_sample_is_skipped_under_its_sources_name(monkeypatch, caplog):
     train(sampler, {"web": range(600), "far": storage}, 200)
     assert sampler.done and sampler.skipped == 1 and "far[7]" in caplog.text
     assert not storage.waited_s
+
+
+def test_a_few_bad_samples_of_a_small_source_pass_for_no_outage(monkeypatch):
+    (storage := Storage(monkeypatch)).length, storage.ruined = 500, range(0, 500, 16)
+    sampler = Sampler({"web": Source(9500), "notes": Source(500)}, 20)
+    while not sampler.done:  # Each time it is a joiner, which goes by the others' reads.
+        train(sampler, {"web": range(9500), "notes": storage}, 100)
+    assert sampler.skipped == 32 and not storage.waited_s
+
+
+def test_a_small_sources_bad_sample_in_the_first_batch_ends_no_founder(monkeypatch):
+    (storage := Storage(monkeypatch)).length, storage.ruined = 100, range(0, 100, 10)
+    sampler = Sampler({"web": Source(6300), "notes": Source(100)}, 64, shuffle=False)
+    train(sampler, {"web": range(6300), "notes": storage}, 200)
+    assert sampler.done and sampler.skipped == 10
+
+
+def test_one_sources_bad_sample_does_not_get_anothers_outage_blamed(monkeypatch):
+    (ruined := Storage(monkeypatch)).ruined, away = [800], Storage(monkeypatch)
+    sampler = Sampler(dict.fromkeys("ab", Source(len(away))), 16, shuffle=False)
+    reader = train(sampler, {"a": ruined, "b": away}, 100)
+    away.go_away(lambda _: True)
+    assert reader.load(0, 1, 0).samples == [800]
+
+
+def test_a_joiner_is_told_how_each_sources_reads_have_fared():
+    usual, lengths = {"a": Usual(1, 50, 0.0), "b": Usual(0, 9, 0.5)}, {"a": 70, "b": 80}
+    assert outages.loaded(outages.stored(usual, lengths), lengths | {"b": 81}) == {"a": usual["a"]}
+    assert outages.loaded([70, 1, 50, 0.0], {"data": 70}) == {"data": usual["a"]}
 
 
 def test_the_manuals_examples_run(labs):

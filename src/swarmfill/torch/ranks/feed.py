@@ -19,7 +19,7 @@ from swarmfill.torch.ranks.node import Node
 
 log = logging.getLogger(__name__)
 
-_Sent = tuple[dict[str, Any], Lease | None, int, Usual]
+_Sent = tuple[dict[str, Any], Lease | None, int, dict[str, Usual]]
 
 
 class Feed:

@@ -13,7 +13,7 @@ from typing import Any
 import torch
 from torch.utils import _pytree as pytree
 
-from swarmfill.data.outages import Usual
+from swarmfill.data import outages
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.roots import Seals
@@ -382,8 +382,8 @@ class TorchState:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
         statistics = self._copy_statistics()
         seeded = {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
-        if self._sampler and self._sampler.usual_reads.reads:
-            seeded["reads"] = [self._sampler.length, *self._sampler.usual_reads]
+        if self._sampler and self._sampler.usual_reads:
+            seeded["reads"] = outages.stored(self._sampler.usual_reads, self._sampler.lengths)
         stepped = sorted(self.stepped_buffers & seeded["buffers"].keys())
         return seeded | {"stepped": stepped} if stepped else seeded
 
@@ -519,8 +519,8 @@ class TorchState:
             self._weights.load_seeded(seeded)
         self._weights.load_buffers(seeded.get("stepped_values", {}))
         self.stepped_buffers.update(seeded.get("stepped", ()))
-        if self._sampler and (reads := seeded.get("reads")) and reads[0] == self._sampler.length:
-            self._sampler.usual_reads = Usual(*reads[1:])
+        if self._sampler and (reads := seeded.get("reads")):
+            self._sampler.usual_reads = outages.loaded(reads, self._sampler.lengths)
         for name, live in self.statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)

@@ -1,0 +1,177 @@
+"""A sample is given up only if it has failed apart from the other suspects, on a sound worker."""
+
+import collections
+import itertools
+
+import pytest
+
+from swarmfill import Sampler, Source, Update
+from swarmfill.data.lending import Lender, Report
+from tests.data.updates import restored
+
+
+class Fleet:
+    """Workers that get through a batch in each step. A supervisor may replace those that die."""
+
+    def __init__(self, sampler, names, held=20, replaces=True):
+        self.sampler, self.lender, self.names = sampler, Lender(sampler), list(names)
+        self.held, self.replaces, self.step, self.deaths = held, replaces, 0, 0
+        self.seen, self.sizes, self._numbers = collections.Counter(), set(), itertools.count()
+
+    def play(self, fate):
+        """A fate is None, "nan", "dies", or a list of unreadable samples."""
+        self.step, reports, going = self.step + 1, {}, []
+        for name in self.names:
+            self.sampler.lease = lease = self.lender.lease(name)
+            batch = self.sampler.batch(0, 1, lease.first)
+            self.sizes.add(len(batch))
+            if (own := fate(name, batch) if batch else None) == "dies":
+                going.append(name)
+                continue
+            samples = own if isinstance(own, list) else ()
+            note = Sampler.put_back(lease.first, faulty=True, samples=samples) if own else b""
+            reports[name] = Report(lease.number, lease.first + bool(batch), note)
+            used = () if own else batch.located
+            self.seen.update((source, batch.epochs[source], index) for source, index in used)
+        ranks = {"ranks": tuple(range(len(reports))), "size": len(self.names)}
+        update = Update(self.step, (*reports,), 1, b"", departed=(*going,), **ranks)
+        new = [f"{name.rpartition('/')[0]}/{next(self._numbers)}" for name in going]
+        self.names, self.deaths = [*reports, *new * self.replaces], self.deaths + len(going)
+        with self.lender.changing():
+            self.lender.settle(update, reports)
+            self.lender.lend(update, reports, self.held, self.held * 3 // 2)
+
+    def finish(self, fate=lambda name, batch: None):
+        """Gives how many samples were used, skipped and owed."""
+        while not self.sampler.done:
+            self.play(fate)
+            assert self.step < 8000, "it never ends"
+        assert max(self.seen.values()) == 1
+        return len(self.seen), self.sampler.skipped, self.sampler.owed
+
+    def restored(self, sampler, names):
+        later = Fleet(restored(self.sampler.state_dict(), sampler), names, self.held, self.replaces)
+        later.seen = self.seen
+        return later
+
+
+NAMES = "lima/a", "lima/b", "lima/c", "oslo/d"
+
+
+def on(word, *bad):
+    return lambda _, batch: word if {*bad}.intersection(batch.located) else None
+
+
+def clinic(size, own=600, **terms):
+    web, clinical = Source(2400 * size, **terms), Source(own * size, labs=["oslo"], **terms)
+    return Sampler({"web": web, "own": clinical}, size, shuffle=False)
+
+
+@pytest.mark.parametrize(("size", "block"), [(3, 1), (8, 1), (8, 50), (64, 1)])
+def test_a_fatal_sample_in_a_lab_with_one_worker_costs_only_itself(size, block):
+    fleet = Fleet(clinic(size, block=block), NAMES)
+    assert fleet.finish(on("dies", ("own", 60 * size + 1))) == (3000 * size - 1, 1, 0)
+    assert fleet.deaths <= 7 + size.bit_length() and 1 not in fleet.sizes
+
+
+def test_two_fatal_samples_in_one_lease_convict_no_other():
+    fleet = Fleet(clinic(4, own=1500), NAMES)
+    assert fleet.finish(on("dies", ("own", 241), ("own", 250))) == (3900 * 4 - 2, 2, 0)
+
+
+@pytest.mark.parametrize("size", [4, 12])
+@pytest.mark.parametrize(("held", "deaths"), [(2, 3), (2, 4), (20, 5), (20, 6)])
+def test_a_few_deaths_on_one_sound_batch_cost_no_sample(size, held, deaths):
+    fleet = Fleet(Sampler(1000 * size + 3, 4, shuffle=False), map(str, range(size)), held)
+    unlucky = on("dies", ("data", 400))
+    used = fleet.finish(lambda name, batch: fleet.deaths < deaths and unlucky(name, batch))
+    assert used == (1000 * size + 3, 0, 0) and fleet.deaths == deaths
+
+
+def test_nor_do_they_if_no_worker_is_replaced_since_the_epochs_end_brings_another_try():
+    fleet = Fleet(Sampler(20_000, 4, shuffle=False), "abcdefghijkl", replaces=False)
+    unlucky = on("dies", ("data", 400))
+    used = fleet.finish(lambda name, batch: fleet.deaths < 5 and unlucky(name, batch))
+    assert used == (20_000, 0, 0)
+
+
+@pytest.mark.parametrize("size", [4, 2])
+def test_a_batch_that_has_cost_its_workers_is_reported_and_waits_for_a_restore_with_company(
+    size, caplog
+):
+    def sampler(size):
+        return Sampler(2000, size, epochs=3, shuffle=False)
+
+    fleet = Fleet(sampler(4), "abcdef", held=1, replaces=False)
+    assert fleet.finish(on("dies", ("data", 400))) == (5994, 0, 6) and fleet.deaths == 3
+    assert caplog.text.count("The data has ended, but for 6 samples") == 1
+    alone = fleet.restored(sampler(size), "x")
+    alone.finish(on("dies", ("data", 400)))
+    assert not alone.deaths
+    assert alone.restored(sampler(size), "yz").finish() == (6000, 0, 0)
+
+
+@pytest.mark.parametrize("size", [3, 8, 32])
+@pytest.mark.parametrize("names", ["a", "abcd"])
+def test_a_sample_that_is_never_finite_takes_no_other_along(size, names):
+    fleet = Fleet(Sampler(length := 4000 * size + 2, size, shuffle=False), names)
+    assert fleet.finish(on("nan", ("data", 77), ("data", 78))) == (length - 2, 2, 0)
+    assert 1 not in fleet.sizes
+
+
+def test_a_program_whose_batches_are_all_full_gets_no_short_one():
+    fleet = Fleet(Sampler(16_000, 8, shuffle=False), "abcd")
+    bad = [("data", 100 * at) for at in range(1, 10)]
+    assert fleet.finish(on("nan", *bad)) == (16_000 - 16, 9, 7) and fleet.sizes == {0, 8}
+
+
+def test_a_bad_filler_convicts_no_sound_sample():
+    for other in range(300, 700, 13):
+        fleet = Fleet(Sampler(1201, 4, shuffle=False), "ab", held=4)
+        bad = {41, *range(other, other + 3)}
+        fleet.finish(on("nan", *(("data", index) for index in bad)))
+        unused = {*range(1201)} - {index for *_, index in fleet.seen}
+        assert len(unused - bad) <= fleet.sampler.owed and fleet.sampler.skipped <= len(bad)
+
+
+@pytest.mark.parametrize("own", [4, 24, 600])
+def test_a_broken_workers_lab_keeps_its_samples_for_a_sound_one(own):
+    fleet = Fleet(clinic(2, own), NAMES)
+    used, skipped, owed = fleet.finish(
+        lambda name, _: name == "oslo/d" and fleet.step > 4 and "nan"
+    )
+    assert (used + owed, skipped) == (4800 + 2 * own, 0) and owed
+    assert fleet.restored(clinic(2, own), NAMES).finish() == (4800 + 2 * own, 0, 0)
+
+
+def test_a_labs_only_worker_gets_past_a_long_stretch_of_bad_samples():
+    sampler = Sampler({"web": Source(40), "own": Source(1000, labs=["oslo"])}, shuffle=False)
+    bad = [("own", index) for index in range(100, 160)]
+    used, skipped, owed = Fleet(sampler, NAMES).finish(on("nan", *bad))
+    assert (used, skipped + owed) == (980, 60)
+
+
+def test_a_spell_that_outlasts_all_patience_costs_no_sample():
+    fleet = Fleet(Sampler(400, 4), "ab", held=1)
+    assert fleet.finish(lambda *_: 10 < fleet.step < 600 and "nan") == (400, 0, 0)
+
+
+@pytest.mark.parametrize("weight", [1, {at: 1 + at % 400 / 900 for at in range(0, 6000, 200)}])
+def test_an_unreadable_sample_has_its_last_try_when_its_own_source_ends_its_epoch(weight):
+    wiki = Source(60, weight=1, epochs=20) if weight == 1 else Source(1200, weight=weight)
+    fleet = Fleet(Sampler({"web": Source(4800, weight=4), "wiki": wiki}, 4), NAMES, held=5)
+
+    def fate(_, batch):
+        pairs = zip(batch, batch.located, strict=True)
+        return fleet.step < 250 and [at for at, (name, i) in pairs if name == "web" and i < 100]
+
+    assert fleet.finish(fate) == (6000, 0, 0)
+
+
+@pytest.mark.parametrize("size", [1, 3])
+def test_a_fatal_sample_in_a_labs_last_data_costs_a_bounded_number_of_workers(size):
+    """No replacement can get old there, so all deaths look like a spell of short lives."""
+    sampler = Sampler({"web": Source(4), "own": Source(12 * size, labs=["oslo"])}, size)
+    fleet = Fleet(sampler, NAMES)
+    used, skipped, owed = fleet.finish(on("dies", ("own", 5)))
+    assert used >= 4 + 11 * size and used + skipped + owed == 4 + 12 * size and fleet.deaths <= 20
