@@ -112,7 +112,6 @@ def of_half(record: Record) -> Record:
     return Record(
         half=True,
         doubts=doubts,
-        traced=min(record.traced, doubts),
         shown=record.shown,
         unlucky=record.unlucky,
         **{name: getattr(record, name) for name in kept},
@@ -122,8 +121,7 @@ def of_half(record: Record) -> Record:
 def of_trial(record: Record) -> Record:
     """Like a half, and what the earlier trials have shown goes with it."""
     kept = {name: getattr(record, name) for name in ("rounds", "proofs", "retried")}
-    half = of_half(record)
-    return replace(half, trial=True, traced=half.doubts, **kept)
+    return replace(of_half(record), trial=True, **kept)
 
 
 class Health:
@@ -208,6 +206,7 @@ class Health:
         else:
             excused = 0 if healthy else (excused + 1) % _LENIENCE
             doubts += not excused
+            batch = batch.noting(overflows=record.overflows + 1)
         workers, witnesses = tuple(dict.fromkeys((*record.workers, name)))[:2], min(size, 2)
         batch = batch.noting(faults=faults, doubts=doubts, excused=excused, workers=workers)
         batch = batch.noting(held=None)

@@ -174,7 +174,7 @@ class Settlement:
             without = (*record.without, *named)
             pool.put([batch.with_record(Record(without, record.only, owed=record.owed))])
         else:
-            self.overflows = max(self.overflows, record.doubts - record.traced)
+            self.overflows = max(self.overflows, record.overflows)
 
     def _halves(self, batch: Span) -> list[Span]:
         middle, record = batch.size // 2, quarantine.of_half(batch.record)

@@ -65,8 +65,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The workers on which it last failed for no other reason."""
     doubts: int = 0
     """Its other failures that count."""
-    traced: int = 0
-    """How many of those were already traced to it, or to the batch that it was cut from."""
+    overflows: int = 0
+    """All its failures that may have lowered a loss scale, since it was last judged."""
     excused: int = 0
     """Its failures on broken workers since the last one that counted."""
     workers: tuple[str, ...] = ()
