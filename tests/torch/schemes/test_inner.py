@@ -686,7 +686,8 @@ def test_bad_samples_do_not_lower_the_loss_scale_for_good(configs, scheme, told)
             scaler.scale(loss := job.model(inputs).mean()).backward()
             worker.commit(loss if told else None)
         job.step(worker, 0.0)
-    assert job.replica.sampler.skipped and scaler.get_scale() >= (65536 if told else 256)
+    assert job.replica.sampler.skipped + job.replica.sampler.owed >= 2
+    assert scaler.get_scale() >= (65536 if told else 256)
 
 
 @both_dilocos
