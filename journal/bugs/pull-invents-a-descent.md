@@ -8,7 +8,7 @@ Subject: Operators. Rank 1. Fixed.
 
 **Cause.** A worker that seeks donors names no run in its status, and a stranded one left its descent out. `pull` then wrote a fresh run's descent and the present time. That was another line of the same run, which gave up the real one. A worker's own save and `recover` had the same default.
 
-**Fix.** A donor sends its run's descent with the state, and a stranded worker's status has it too. A descent that nobody has told is recorded as unknown, and such a state goes beside another run's checkpoint. A time that nobody has told is 0. Within one run the later step wins whatever a file claims, and a file with no line takes that of any other state of its run. So a bucket in which the bug has struck gives the later step again, and a closed job names the later file and waits.
+**Fix.** A donor sends its run's descent with the state, and a stranded worker's status has it too. A descent that nobody has told is recorded as unknown, and such a state goes beside another run's checkpoint. A time that nobody has told is 0. Within one run the later step wins whatever a file claims, and a file with no line takes that of any other state of its run. So a bucket in which the bug has struck gives the later step again, and on a disk the next save puts it back. Until then `restore` and `export` refuse the earlier file, and a closed job names the later one and waits.
 
 **Cost.** One optional field in a donor's `Opened` message, and one optional key in a stored descent. Release 0.6.0 ignores both.
 

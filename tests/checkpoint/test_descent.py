@@ -308,3 +308,14 @@ def test_a_pull_gets_the_descent_with_the_state_and_makes_up_no_time(run, tmp_pa
         _, placed = checkpoint.pull(run.config("b", worker), tmp_path / "pulled")
     pulled = checkpoint.read(placed.path, "read")[0]
     assert (pulled.descent, pulled.time_ms) == (own.descent, 0) and own.descent.line
+
+
+def test_a_file_that_has_displaced_a_later_step_is_refused_and_then_put_right(run, monkeypatch):
+    writer(run, "b", BACK)(141)
+    with monkeypatch.context() as older_release:
+        older_release.setattr(saver, "outliving", lambda *_: INVENTED)
+        older_release.setattr(ranking, "outranked", lambda *_: "")
+        assert writer(run, "b")(31) == run.file
+    with pytest.raises(swarmfill.ConfigError, match="in the place of a later step"):
+        step_of(run.file)
+    assert writer(run, "b", BACK)(32) != run.file and step_of(run.file) == 141

@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint.bucket.download import Download
+from swarmfill.checkpoint.displacement import displaced
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
@@ -112,6 +113,11 @@ def _remember(found: _Found, state: State, root: object) -> None:
 
 def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:
     if isinstance(place, Path):
+        if later := displaced(Path(os.path.realpath(place))):
+            raise form.BadCheckpoint(
+                f"Cannot {purpose} {place}: an earlier release has put it in the place of a later "
+                f"step of its run. Rename {later} to it, or move that away. Nothing was loaded."
+            )
         stored, contents, views = _open(place, purpose)
         named_at_s = stored.stat.st_ctime
         return use(_Found(contents, views, _beside(place), stored.has_changed, named_at_s))

@@ -12,9 +12,10 @@ from swarmfill.checkpoint.bucket import manifest as manifests
 from swarmfill.checkpoint.bucket import origin
 from swarmfill.checkpoint.bucket.client import Bucket, ListedObject
 from swarmfill.checkpoint.bucket.manifest import DATA, SUFFIX, BucketManifest, part_key
+from swarmfill.checkpoint.displacement import was_displaced
 from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst
-from swarmfill.descent import are_related, recorded
+from swarmfill.descent import are_related
 
 _LISTINGS = 10
 _WRITERS_NAME = re.compile(r"\w+-\d+-[0-9a-f]{8}(-unconfirmed)?-(?P<id>[0-9a-f]{32})\.json")
@@ -140,16 +141,9 @@ def current(checkpoints: Collection[Remote]) -> Remote | None:
         ):
             best = each
     for each in checkpoints:
-        if best and _was_displaced(each, best):
+        if best and was_displaced(each, best):
             best = each
     return best
-
-
-def _was_displaced(one: Remote, best: Remote) -> bool:
-    """Release 0.6.0 let an earlier step replace a later one, if it did not know their descent."""
-    ours, theirs = one.contents, best.contents
-    is_further = ours.step > theirs.step and recorded(theirs, [ours]).line != theirs.descent.line
-    return is_further and not (one.manifest.objection or one.spoiled(best)) and one.whole
 
 
 def _replaced(checkpoints: Collection[Remote]) -> set[str]:
