@@ -11,7 +11,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint
-from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.state.sharding import local
 from tests.outer.flipping import LARGE, PARTS, Model, Trainer
 from tests.outer.workers import finish, keep_files_here, name_the_end
@@ -106,6 +106,53 @@ def test_no_offer_comes_from_a_flipped_frozen_weight(lab):  # noqa: F811
             (model.weight * model.base.sum()).sum().backward()
             worker.commit()
     assert replica.synced(stale=True)["weight"].item() == 1
+
+
+def with_constant_buffers():
+    model = torch.nn.Linear(1, 8, bias=False)
+    torch.nn.init.ones_(model.weight)
+    model.register_buffer("base", torch.zeros(64, 64))
+    model.register_buffer("base_mask", torch.ones(3, dtype=torch.bool))
+    model.register_buffer("base_count", torch.tensor(3))
+    model.register_buffer("base_of_none", torch.zeros(0))
+    return model, torch.optim.SGD([model.weight], 0.1)
+
+
+def test_nor_from_a_flipped_constant_buffer(lab):  # noqa: F811
+    model, optimizer = with_constant_buffers()
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=1, constant_buffers=["base*"])
+    with pytest.raises(NotReproducible), replica.found(lab.config("a")) as worker:
+        while True:
+            if worker.step >= 5:
+                model.base.data[0, 0] = 2.0
+            (model.weight * model.base.sum()).sum().backward()
+            worker.commit()
+    assert (replica.synced(stale=True)["weight"] == 1).all()
+
+
+def flipping_a_ranks_buffer(config, scheme):
+    """Gives the commits that passed, and the error."""
+    keep_files_here()
+    model, optimizer = with_constant_buffers()
+    wrapped, passed = DistributedDataParallel(model), 0
+    options = {} if scheme is Replica else {"inner_steps": 2}
+    with scheme(wrapped, optimizer, constant_buffers=["base*"], **options).found(config) as worker:
+        try:
+            while passed < 8:
+                if passed == 5 and dist.get_rank():
+                    model.base.data[0, 0] = 2.0
+                wrapped(model.base.sum().reshape(1)).sum().backward()
+                worker.commit()
+                passed += 1
+        except NotReproducible as error:
+            return passed, str(error).split(" differ")[0]
+    return passed, ""
+
+
+@pytest.mark.parametrize("scheme", [Replica, DiLoCo, StreamingDiLoCo])
+def test_a_flip_in_one_ranks_constant_buffer_stops_that_very_commit(lab, scheme):  # noqa: F811
+    ends = lab.run(2, flipping_a_ranks_buffer, lab.config("a"), scheme)
+    assert ends == [(5, "Rank 1's rows of the frozen 'model.base'")] * 2
 
 
 def adapting(config, size, flips, wrap=None, from_step=5):

@@ -4,6 +4,8 @@ import pytest
 
 from swarmfill.outer.judging import judge
 from swarmfill.outer.screening import Claim, Memory, Offered
+from tests.outer.lockstep import Lockstep
+from tests.outer.tallies import SQUARES
 
 PARTS = 6
 PASTS = {
@@ -16,8 +18,8 @@ each_past = pytest.mark.parametrize("past", PASTS.values(), ids=list(PASTS))
 
 
 class Run:
-    def __init__(self, groups=(), size=1.0, **claimed):
-        self.memory, self.syncs = Memory.of(PARTS), 0
+    def __init__(self, groups=(), size=1.0, dealt=True, **claimed):
+        self.memory, self.syncs, self.dealt = Memory.of(PARTS), 0, dealt
         self.go_on(groups, size, **claimed)
 
     def go_on(self, groups, size=1.0, **claimed):
@@ -28,7 +30,7 @@ class Run:
     def sync(self, names, size, **claimed):
         offer = Offered(size, 24)
         claims = dict.fromkeys(names, Claim(offer, True, offer, **claimed))
-        screening = judge(self.memory, self.syncs % PARTS, claims)
+        screening = judge(self.memory, self.syncs % PARTS, claims, dealt=self.dealt)
         self.memory = Memory.of(PARTS, screening.memory.among(names).plain())
         self.syncs += not screening.put_off
         return screening
@@ -87,10 +89,17 @@ def test_a_warm_up_counts(past):
     [(0.5, 100.0, True), (0.5, 1e4, False), (5.0, 100.0, False), (0.0, 100.0, False)],
     ids=["a new optimizer", "a fault", "a wrong rate", "SGD"],
 )
-def test_it_takes_over_a_converged_run_with_a_part_that_hardly_moves(rate, size, counts):
-    run = Run(["abc"] * PARTS, 100.0, rate=0.5).go_on(["abc"] * 4 * PARTS, rate=0.5)
+@pytest.mark.parametrize("dealt", [True, False])
+def test_it_takes_over_a_converged_run_with_a_part_that_hardly_moves(rate, size, counts, dealt):
+    run = Run(["abc"] * PARTS, 100.0, dealt, rate=0.5).go_on(["abc"] * 4 * PARTS, rate=0.5)
     run.go_on("d", rate=rate)
     assert run.sync("d", size, rate=rate).put_off != counts
+
+
+def test_the_optimizer_that_it_resets_after_a_wild_step_has_a_new_ones_allowance():
+    run = Run(["abc"] * PARTS, 100.0, False, rate=0.5).go_on(["abc"] * 4 * PARTS, rate=0.5)
+    assert run.go_on("a", rate=0.5).sync("a", 1e6, rate=0.5).held
+    run.go_on("a" * PARTS, 100.0, rate=0.5)
 
 
 def test_a_run_that_never_had_two_trainers_is_not_checked():
@@ -107,3 +116,64 @@ def test_having_had_company_in_an_older_checkpoint_lets_nobody_check_batches():
     standing = ["d", 1, False, False, 0, 0.0, 0, 2, False, False, True, False]
     memory = Memory.of(PARTS, {"medians": [[1.0, 24]] * PARTS, "standings": [standing]})
     assert not memory.refounded(None).checkers("d", fresh=True).usual
+
+
+class Unsampled(Lockstep):
+    """The survivor of a group with no sampler. A function gives each step's size."""
+
+    def __init__(self, parts, stride, overlap):
+        self.sizes_by_step, self.steps = lambda _: 1, 0
+        super().__init__(None, "abc", parts, stride, overlap)
+        self.go_on(3 * parts)
+        self.sync(going=dict.fromkeys("bc"))
+        self.go_on(parts + 1)
+
+    def step_size(self, player, batch):
+        self.steps += 1
+        return self.sizes_by_step(self.steps)
+
+    def go_on(self, syncs):
+        for _ in range(syncs):
+            self.sync()
+
+    def squares_added(self, sizes, rounds):
+        before, self.sizes_by_step, self.steps = self.state.weights[:, SQUARES].copy(), sizes, 0
+        self.go_on(rounds * self.state.schedule.parts + 1)
+        return self.state.weights[:, SQUARES] - before
+
+
+each_schedule = pytest.mark.parametrize(
+    "schedule", [(4, 1, 1), (4, 1, 0), (6, 3, 2), (2, 20, 1), (24, 1, 1)], ids=str
+)
+
+
+@each_schedule
+def test_without_a_sampler_a_wild_step_stays_out_and_the_steps_after_it_count(schedule):
+    group = Unsampled(*schedule)
+    for _ in range(3):  # An earlier one excuses no later one.
+        added = group.squares_added(lambda step: 50_000 if step == 2 else 1, rounds=4)
+        assert 0 < min(added) <= max(added) < 1000
+
+
+@each_schedule
+@pytest.mark.parametrize("factor", [10, 400, 50_000])
+def test_without_a_sampler_a_lasting_new_rate_soon_counts_in_full(schedule, factor):
+    group = Unsampled(*schedule)
+    group.squares_added(lambda _: factor, rounds=3)
+    added = group.squares_added(lambda _: factor, rounds=2)
+    assert min(added) >= 2 * group.state.schedule.inner_steps * factor**2
+
+
+@each_schedule
+def test_without_a_sampler_a_warm_up_loses_nothing(schedule):
+    group = Unsampled(*schedule)
+    size = group.state.schedule.inner_steps
+    group.squares_added(lambda step: 2 ** (step // size), rounds=8)
+    trained = group.players["a"].trained
+    group.squares_added(lambda _: 2**8, rounds=2)
+    assert not trained & ~group.in_every_weight()
+
+
+def test_without_a_sampler_a_second_wild_step_in_the_same_round_stays_out_too():
+    added = Unsampled(24, 1, 1).squares_added(lambda step: 50_000 if step in (2, 9) else 1, 3)
+    assert max(added) < 1000

@@ -82,7 +82,7 @@ class _Hearing:
             memory = memory._replace(peak=memory.peak.following(claims.values()))
         self._memory, self._part, self._parts = memory, part, len(memory.medians)
         self._claims, self._voters, self._dealt = claims, voters, dealt
-        self._is_alone = dealt and len(voters) == 1 < memory.crowd
+        self._is_alone = len(voters) == 1 < memory.crowd
         """The only trainer is then compared with those that have left."""
         self._has_trusted = any(map(memory.trusts, memory.standings))
         self._has_tested = any(each.tested and not each.faulty for each in known)
@@ -110,9 +110,10 @@ class _Hearing:
         measure = self._measure(name, offer, before)
         lately = self._usual_before_others_left(name, offer, before, measure.is_young)
         if offer.size > max(FACTOR * lately, claim.vouched):
-            # Nobody else can train on its batches, so it must confirm the offer itself.
+            # Nobody else can confirm the offer, or outweigh it if it is clipped. So it drops the
+            # offer, resets its optimizer, and counts if it makes as large a one again.
             self._held[name], self._named[name] = offer.size, offer.size / lately
-            self._standings[name] = before._replace(confirms=True)
+            self._standings[name] = before._replace(confirms=True, young=True)
             self._spoilers.add(name)
             return
         after = self._standings[name] = self._treat(name, offer, before, measure)

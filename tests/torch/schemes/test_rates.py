@@ -424,6 +424,31 @@ def test_a_worker_that_is_left_alone_confirms_its_own_outsized_offer(
 
 
 @each_scheme
+@pytest.mark.parametrize("cause", ["a fault", "a new rate"])
+def test_without_a_sampler_it_confirms_an_outsized_offer_with_its_next(
+    configs, lockstep, unhurried, scheme, cause
+):
+    models = [nn.Linear(64, 160, bias=False) for _ in "ab"]
+    nn.init.zeros_(models[0].weight)
+    replicas = [MAKERS[scheme](m, sgd(1)(m.parameters())) for m in models]
+    large = range(100, 160) if cause == "a new rate" else [100]
+
+    def loop(index, worker):
+        while (step := worker.step) < (16 if index else 160):
+            if step >= 60 and not index:
+                wait_for(lambda: not replicas[1]._sync_thread)
+            models[index].weight.grad = torch.zeros(160, 64)
+            models[index].weight.grad[step] = 50_000 if step in large else 1
+            worker.commit()
+
+    together(configs, replicas, loop)
+    moved = -groups_weight(replicas[0])[:, 0] * (2 if scheme == "diloco" else 1)
+    due = 50_000 if cause == "a new rate" else 1
+    assert moved[130:145].tolist() == pytest.approx([due] * 15, rel=0.05)
+    assert moved[100] < 2
+
+
+@each_scheme
 def test_a_majority_whose_gradients_are_zero_holds_nobody_back(configs, caplog, lockstep, scheme):
     def gradient(index, step):
         return torch.linspace(1, 2, 256).repeat(8, 1) * (index == 0 or step < 8)

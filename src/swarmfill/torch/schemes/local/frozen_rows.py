@@ -1,4 +1,4 @@
-"""Checks the frozen weights at each commit, where they lie.
+"""Checks the frozen weights and the constant buffers at each commit, where they lie.
 
 See journal/bugs/frozen-flip-reaches-offers.md and first-steps-frozen-flip-is-missed.md.
 """
@@ -59,8 +59,8 @@ class FrozenRows:
         return {
             name: each
             for name, each in self._own.items()
-            if isinstance(each, torch.nn.Parameter)
-            and not (each.requires_grad if self._moving is None else name in self._moving)
+            if not isinstance(each, torch.nn.Parameter)
+            or not (each.requires_grad if self._moving is None else name in self._moving)
         }
 
     def _own_sums(self) -> dict[str, int]:
