@@ -30,6 +30,6 @@ That attempt read the wrong copy with the slower function, and was timed on a mo
 
 That is 1 to 2% of a step. On a GPU that reads 3 TB/s, 13.5 GB would take 4.5 ms, divided among the ranks. That has not been measured. A model with no frozen Parameter pays nothing.
 
-**What is left.** [The first sums were once taken on trust](first-steps-frozen-flip-is-missed.md), and are now checked too. Constant buffers, which are small, are still hashed in turn.
+**What is left.** [The first sums were once taken on trust](first-steps-frozen-flip-is-missed.md), and are now checked too. So are [constant buffers](constant-buffers-flip-reaches-offers.md).
 
 **Tests.** Those named `test_no_…` in `tests/outer/test_frozen_flips.py`.

@@ -29,6 +29,6 @@ That flag took the place of the one for having had company, so the stored form i
 Two drafts of the test on real workers seemed to show that a new rate stops a replacement for good. In both, its first offer with a gradient already held the large step, so it was still in doubt. That is [the known cost](lone-wild-replacement-is-its-own-median.md) of the first rule.
 
 **Cost.** A rare sample or a new rate costs a lone newcomer up to a round, as it does a survivor. A fault that lasts confirms itself, and one under eight times a new optimizer's offer passes while that allowance holds.
-Without a sampler, [nothing can confirm an offer](screening-sees-only-sizes.md), so there a lone trainer is still unchecked after its first sound one.
+The rule [now holds without a sampler too](lone-trainer-without-a-sampler-is-not-screened.md).
 
 **Tests.** `tests/outer/test_lone_trainers.py` and `tests/torch/schemes/test_replacements.py::test_a_lone_replacement_confirms_an_outsized_offer_after_its_first_sound_one`.

@@ -9,7 +9,7 @@ Subject: Training. Rank 2. Fixed.
 **Cause.** A trusted worker votes with its own offer, and there was no other vote.
 
 **Fix.** With a sampler, such a worker's offer is compared with the last rounds' medians. If it is outsized, the worker drops it, resets its optimizer and trains on those batches again. If it is as large then, it counts.
-The worker is not marked as held, since a rare sample or a new rate would then stop it for good. Without a sampler, [nothing can confirm the offer](screening-sees-only-sizes.md).
+The worker is not marked as held, since a rare sample or a new rate would then stop it for good. Without a sampler, [its next offer confirms it](lone-trainer-without-a-sampler-is-not-screened.md).
 
 **Cost.** A rare sample or a new rate costs such a worker up to a round. The rule [now covers a newcomer too](lone-newcomer-is-its-own-median.md).
 

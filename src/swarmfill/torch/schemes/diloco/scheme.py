@@ -141,8 +141,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._idle = self._failed = self._is_work_unsent = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
-        self._began_in = 0
-        """The round whose masters the model was last given."""
+        self._began_in: int | None = 0
+        """The round whose masters the model was last given. None if its work must be dropped."""
         self._missed: list[torch.Tensor] = []
         """With no sampler, the masters from which a trainer began whose round ended without it."""
         self._kept: list[torch.Tensor] = []
@@ -295,6 +295,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             reports = {name: answers[name].report for name in screening.held}
             lender.settle(update, reports, ending=reports, hung=hung, held=screening.held)
         if self._sync_thread:
+            if self._core.name in screening.held:
+                self._began_in = None
             self._sync_thread.put_off(screening)
 
     def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
