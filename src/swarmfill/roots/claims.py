@@ -37,7 +37,10 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     idle: bool = False
     """Its `apply` has matched on an update with no gradient, and has been given no other kind."""
     unedited: Root = b""
-    """If a declared block has changed the state at this step, the root that it would have had."""
+    """If no update has followed a declared edit yet, the root of the copies that lack it.
+
+    A guarded state still gives that root as its own, since the log may hold it already.
+    """
     revalued: Root = b""
     """If only its plain values have changed at this step, the root that it had before."""
 

@@ -104,14 +104,10 @@ def _left(claim: Claim, logged: bytes) -> Claim:
 
 
 def _outdated(claims: Sequence[Claim]) -> list[str]:
-    """The copies of a state that all of its trainers have edited in a declared block.
-
-    Only a sole trainer can edit a guarded state. That gets its root a step later, when a joiner
-    may train too.
-    """
+    """The copies of a state that all of its trainers have edited in a declared block."""
     edits = [each.lineage for each in claims if each.trains and not each.lineage.changed]
     kept = {each.root for each in claims if each.trains}
-    left = {each.unedited for each in edits if each.guarded or each.unedited not in kept} - {b""}
+    left = {each.unedited for each in edits} - kept - {b""}
     return [each.name for each in claims if each.root in left]
 
 

@@ -53,7 +53,7 @@ class Seals:
         """The part groups that the program can reach."""
         self._altered: set[int] = set()
         self._edited: set[int] = set()
-        """A declared block has changed them, and the next step will have their new roots."""
+        """A declared block has changed them, and they keep their old roots until `take_edit`."""
         self._lock = threading.RLock()
         self._source: Source | None = None
         self._roots: dict[int, bytes] = {}
@@ -149,7 +149,8 @@ class Seals:
         """The root that each broken part group should have, or nothing if this worker cannot
         know."""
         with self._lock:
-            return {n: b"" if n in self._void else self._roots[n] for n in sorted(self.broken)}
+            roots = self._roots | self._edited_roots()
+            return {n: b"" if n in self._void else roots[n] for n in sorted(self.broken)}
 
     def replaced(self, part_group: int, root: bytes) -> None:
         """A broken part group has been overwritten. It is sound again if it now has this root."""
@@ -207,7 +208,7 @@ class Seals:
     def edit(self) -> None:
         """Takes what a declared block has left in the exposed part groups for right.
 
-        The log may hold this step's roots already, so they stay until the next.
+        The log may hold this step's roots already, so they stay until an update takes the edit.
         """
         with self._lock:
             assert self._source
@@ -217,10 +218,22 @@ class Seals:
                     self._edited.add(part_group)
             self._altered.clear()
 
-    def seal(self, touched: Collection[int] = ()) -> dict[int, bytes]:
-        """After an `apply` that may have written these. After a load it seals every part group.
+    @property
+    def edited(self) -> frozenset[int]:
+        return frozenset(self._edited)
 
-        Returns the former roots of those that were edited since the last step.
+    def take_edit(self) -> None:
+        """The update that comes next counts as having written what was edited."""
+        with self._lock:
+            self._roots |= self._edited_roots()
+            self._edited = set()
+
+    def _edited_roots(self) -> dict[int, bytes]:
+        source = self._source
+        return {n: source.root(self._hashes[n]) for n in self._edited} if source else {}
+
+    def seal(self, touched: Collection[int] = ()) -> None:
+        """After an `apply` that may have written these. After a load it seals every part group.
 
         A `fused` state has checked only what it `wrote`, so the others keep their seals.
         """
@@ -235,15 +248,12 @@ class Seals:
                 if self._own is not None:
                     unreachable = {COMMON, *(source.home(name)[0] for name in self._own)}
                     self.exposed = frozenset(touched) - unreachable
-            unedited, self._edited = {n: self._roots[n] for n in self._edited}, set()
-            self._roots |= {n: source.root(self._hashes[n]) for n in unedited}
             hashes |= source.scan([n for n in sorted({COMMON, *touched}) if n not in hashes])
             for part_group, each in hashes.items():
                 self._roots[part_group], self._hashes[part_group] = source.root(each), each
                 self._checked_at[part_group] = source.now()
             self._void |= self.broken & hashes.keys()
             self._unrepaired = False
-            return unedited
 
     def verify(self, part_groups: Iterable[int] | None = None) -> bool:
         """Hashes these, or all of them, and says whether they are as they were sealed."""

@@ -37,6 +37,8 @@ T = TypeVar("T")
 
 NO_WEIGHT = 1e-20
 """The weight of a worker that has no data. The group refuses 0, and float32 rounds this away."""
+_PASS_ON_S, _EMPTY_STEP_S = 600.0, 0.25
+"""How long a trainer that leaves waits for a copy of its edit, and its pause between two steps."""
 
 
 class GaveUp(WorkerClosed):
@@ -175,6 +177,10 @@ class Training(ABC):
 
     @abstractmethod
     def editing(self, core: api.Worker, undo: bool) -> contextlib.AbstractContextManager[None]: ...
+
+    def take_empty_step(self, core: api.Worker) -> None:
+        """A step of the group that trains on nothing, and is none of the program's."""
+        self.sit_out(core)
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         return core.save(path)
@@ -468,10 +474,24 @@ class Worker:
             # Any way out of a sampler's batch, even a quiet one, may be that batch's fault.
             self.core.bid_farewell(None)
         closed, self._closed = self._closed, True
-        with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as stack, self._exit:
             if batch and alone and not closed and self.core.ranked and self.core.size == 1:
                 self._say_last_word(batch, stack)
-            self._exit.close()
+            elif not (error or closed or self._gave_up or self._is_editing):
+                self._pass_on_edit()
+
+    def _pass_on_edit(self) -> None:
+        """The last trainer stays until a standby has its edit, which only an audit can show."""
+        controls, began = self.core.controls, time.monotonic()
+        if not controls.owes_edit:
+            return
+        log.info("This worker leaves once a standby has pulled its declared edit.")
+        with contextlib.suppress(SwarmfillError):
+            while time.monotonic() < began + _PASS_ON_S and not controls.is_overdue(began):
+                self._training.take_empty_step(self.core)
+                if not controls.owes_edit:
+                    return
+                time.sleep(_EMPTY_STEP_S)
 
     def _say_last_word(self, batch: Batch, stack: contextlib.ExitStack) -> None:
         """Tells the standbys on which batch the last member failed.

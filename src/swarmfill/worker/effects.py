@@ -143,6 +143,8 @@ class Apply:
     stepped: Stepped
     scope: tuple[str, ...] | None = None
     """None for every part."""
+    takes_edit: bool = False
+    """The roots of a guarded state show its declared edit from this update on."""
 
 
 @dataclass(frozen=True)
@@ -262,8 +264,8 @@ class Sealed:
     parts: dict[int, bytes] = field(default_factory=dict)
     """Empty unless the state is guarded: it says what each update writes, and nothing else may."""
     damage: tuple[Damage, ...] = ()
-    unedited: bytes = b""
-    """The root that a guarded state would have without the last step's declared edits."""
+    is_edited: bool = False
+    """A guarded state has a declared edit, which its roots leave out until an update takes it."""
     is_spoiled: bool = False
     """A tensor that no `apply` writes has changed during this one, so no state has `root`."""
 

@@ -110,6 +110,8 @@ def select(
     choice = _choose_root(view.step, finding, silent, suspect)
     if isinstance(choice, Undecided):
         return choice
+    if _unedited(finding) and not choice.audit_result:  # Only that tells the copies of an edit.
+        return Undecided("whether a declared edit counts", silent, False)
     if _has_two_seniors(view, silent & skipped):
         return Undecided("whether their program is the run's", silent & skipped, False)
     sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
@@ -220,8 +222,13 @@ def _audit_result(step: int, finding: Finding) -> AuditResult:
         by=finding.authors[:MAX_AUTHORS],
         parts=dict(finding.holders[0].parts),
         changed=finding.undeclared,
-        unedited=max(each.lineage.unedited for each in finding.holders),
+        unedited=_unedited(finding),
     )
+
+
+def _unedited(finding: Finding) -> bytes:
+    """An edit counts with its trainer's gradient, so that the same record has the next update."""
+    return max((each.lineage.unedited for each in finding.holders if each.trains), default=b"")
 
 
 def _choose_root(step: int, finding: Finding, unheard: int, suspect: bool) -> _Choice | Undecided:

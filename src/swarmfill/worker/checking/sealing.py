@@ -4,9 +4,8 @@ later.
 
 from __future__ import annotations
 
-import dataclasses
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 import xxhash
@@ -71,14 +70,13 @@ class Sealing:
         if not self._part_groups.look(step):
             self.seals.clear()
         touched, self._touched = self._touched, set()
-        unedited = self.seals.seal(touched)
-        self._overwritten, sealed = None, self._sealed()
-        root = root_of_parts(sealed.parts | unedited) if unedited else b""
-        return dataclasses.replace(sealed, unedited=root)
+        self.seals.seal(touched)
+        self._overwritten = None
+        return self._sealed()
 
     def edited(self, step: int) -> Sealed:
-        if self._part_groups.look(step):  # The next step seals a new layout whole.
-            self.seals.edit()
+        self._part_groups.look(step)
+        self.seals.edit()
         return self._sealed()
 
     def settle(self) -> tuple[str, ...]:
@@ -107,7 +105,7 @@ class Sealing:
         """Reads the whole state, and returns the labels of what is not as it was sealed."""
         if self.seals.verify():
             return ()
-        labels = tuple(self._part_groups.damage(n, b"").label for n in sorted(self.seals.unfit))
+        labels = tuple(map(self._part_groups.label, sorted(self.seals.unfit)))
         return labels or ("a part",)
 
     def remains(self, altered: bool = False) -> Remains | None:
@@ -120,9 +118,12 @@ class Sealing:
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, self.seals.damage()
         root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
-        return Sealed(
-            root, roots, tuple(self._part_groups.damage(*each) for each in broken.items())
+        groups, edited = self._part_groups, self.seals.edited
+        damage = (
+            Damage(n, groups.label(n), groups.version(n, edited), seal)
+            for n, seal in broken.items()
         )
+        return Sealed(root, roots, tuple(damage), bool(edited))
 
 
 class _PartGroups:
@@ -147,11 +148,15 @@ class _PartGroups:
             }
         return known
 
-    def damage(self, part_group: int, seal: bytes) -> Damage:
+    def label(self, part_group: int) -> str:
         names = " or ".join(map(repr, self._division.part_groups[part_group].parts))
-        version = self._versioning.at(self._step).of(self._layout, part_group, self._step)
-        label = "the plain values" if part_group == COMMON else f"part {names}"
-        return Damage(part_group, label, version, seal)
+        return "the plain values" if part_group == COMMON else f"part {names}"
+
+    def version(self, part_group: int, edited: Collection[int]) -> int:
+        """No other copy of this step has what is `edited`, and nor need a file of it."""
+        if part_group in edited:
+            return self._step + 1
+        return self._versioning.at(self._step).of(self._layout, part_group, self._step)
 
     def names_in(self, part_group: int, blocks: Sequence[int]) -> tuple[str, ...]:
         places = self._division.part_groups[part_group].tensors
@@ -159,7 +164,8 @@ class _PartGroups:
 
     def remains(self, seals: Seals) -> Remains:
         division, store, step = self._division, self._store, self._step
-        sealed, broken, versions = seals.hashes, {*seals.broken}, self._versioning.at(step)
+        sealed, broken, edited = seals.hashes, {*seals.broken}, seals.edited
+        versions = {part_group: self.version(part_group, edited) for part_group in sealed}
         salt = self._salt(self._capture)
 
         def damaged() -> dict[str, int]:
@@ -169,7 +175,7 @@ class _PartGroups:
                 part_group for part_group in sealed if found[part_group] != sealed[part_group]
             )
             return {
-                division.tensors[place].name: versions.of(division.shape.layout, part_group, step)
+                division.tensors[place].name: versions[part_group]
                 for part_group in sorted(broken)
                 for place in division.part_groups[part_group].tensors
             }

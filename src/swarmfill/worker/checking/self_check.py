@@ -38,7 +38,8 @@ class SelfCheck:
         """Whether the seal was taken just after `apply`."""
         self._spoiled = self._lent = False
         self._tensors: tuple[str, ...] = ()
-        self._unedited = b""
+        self.unedited = b""
+        """As in `Lineage`."""
         self._earlier: list[bytes] = []
         """The roots that these very tensors have had at this step, with other plain values."""
         self.has_given = False
@@ -86,7 +87,7 @@ class SelfCheck:
             changed=self.changed,
             seal=self._seal if self.changed and not self._spoiled else b"",
             guarded=bool(self.parts) or not self._lent,
-            unedited=self._unedited,
+            unedited=self.unedited,
             revalued=b"" if self.changed or first == self.root else first,
         )
 
@@ -131,12 +132,14 @@ class SelfCheck:
 
     def edited(self) -> _Flow[None]:
         """Seals what a declared block has left. The state was as it was sealed before that."""
-        before, unedited = self.root, self._unedited
+        before, unedited = self.root, self.unedited
         self._forget()
         if sealed := (yield effects.Seal(edited=True)):
             self._take_seal(sealed)
         yield from self.hash()
-        self._early, self._unedited = True, unedited or (before if before != self.root else b"")
+        self._early = True
+        if not self.parts:  # A later block may have put the first one's bytes back.
+            self.unedited = (unedited or before) if (unedited or before) != self.root else b""
 
     def repaired(self, sealed: effects.Sealed) -> None:
         """A damaged part has been replaced. No other part was computed from it."""
@@ -192,10 +195,11 @@ class SelfCheck:
         self.root, self._seal = sealed.root, self._seal or sealed.root
         self.parts, self.damage = sealed.parts, sealed.damage
         self._spoiled |= bool(sealed.damage) or sealed.is_spoiled
-        self._unedited = self._unedited or sealed.unedited
+        if sealed.parts:
+            self.unedited = sealed.root if sealed.is_edited else b""
         self.is_sealed = self.is_due = True
 
     def _forget(self) -> None:
-        self.root = self._seal = self._unedited = b""
+        self.root = self._seal = self.unedited = b""
         self._earlier = []
         self.is_sealed = self.is_due = self._early = False

@@ -149,8 +149,6 @@ class VerificationStatus:
                 if audit_result.sole
                 else _another_program(audit_result.step)
             )
-        if self._check.root == audit_result.unedited:  # The audit need not have heard this copy.
-            return AuditRemedy.REPAIR
         if self._check.changed and self._name not in audit_result.outvoted:  # It needs no vote.
             # The others may have changed too. If all withdrew, nobody would be left to say so.
             return (
@@ -244,6 +242,14 @@ def undeclared(step: int, names: Sequence[str], check: SelfCheck) -> NotReproduc
     return NotReproducible(
         f"The program has changed this worker's state{listed([*map(repr, names)])} at step {step}, "
         f"outside `apply`. The state was left as it is. To make such a change, {check.remedy}."
+    )
+
+
+def edit_left_behind(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"The group has gone on without this worker, whose declared edit of step {step} has "
+        "reached nobody, and a pull would undo it. The state was left as it is. Join again and "
+        "repeat the edit, or found a new run from the rescue file."
     )
 
 

@@ -159,6 +159,9 @@ class Arrays:
         touched = self._versioning.touched(self.state, update)
         if self.sealing:
             self.sealing.before_apply(touched)
+            touched = None if touched is None else touched | self.sealing.seals.edited
+            if effect.takes_edit:
+                self.sealing.seals.take_edit()
         with self.reader.changing(presses, touched):
             self.keeper.applying(effect.stepped)
             try:

@@ -25,6 +25,7 @@ UNHEARD = (
     "as when the proposer cannot be reached from here"
 )
 _PARTED = "Step {step} was taken without this worker by {names}, from another state than its own"
+_EDITED = "a declared edit has changed the run's state after step {step}"
 _UNDONE = (
     "At step %d, this worker's state had changed%s with no update, so it is fetched again. If the "
     "program made the change, %s."
@@ -156,11 +157,13 @@ class Auditing:
         # A joiner has few tries, so misconfigured ones cannot excuse each other for ever.
         if life.is_joining:
             life.verification.heard(audit_result)
+        if step == life.step and audit_result.unedited:
+            yield from self._require_edit(audit_result.unedited, audit_result.root)
         if step == life.step and not (life.is_verified and life.verification.lineage.compared):
             yield from self._require_sound_donor(audit_result)
         if not life.is_verified or step != life.step:
             return
-        if not (life.check.root or audit_result.unedited) and (yield from self.skips_check()):
+        if not life.check.root and (yield from self.skips_check()):
             return
         told = life.last_report
         if life.is_joining and not (told and told.root and told.step == step):
@@ -178,6 +181,8 @@ class Auditing:
         is_right = life.check.root == audit_result.root
         if is_right or (life.check.matches(audit_result.root or b"") and not is_named):
             life.check.accepted()
+            is_shared = len(audit_result.by) > 1 and audit_result.root != life.check.unedited
+            life.has_lone_edit &= not is_shared
             life.verification.matched(step, life.has_trained, audit=True)
             if not life.verification.strikes:
                 yield from life.discard_old_state()
@@ -196,6 +201,22 @@ class Auditing:
             life.verification.disputes = True
         if life.verification.disputes != disputed:
             yield from self.report_root()
+
+    def _require_edit(self, unedited: bytes, root: bytes | None) -> Flow[None]:
+        """The next update follows on a declared edit, so no copy that lacks it may apply that.
+
+        Such a copy is still the right state of its step. So it is kept as one that has fallen
+        behind, and can be saved or recovered from if the editors go.
+        """
+        life, check = self._life, self._life.check
+        is_whole = life.is_verified or life.is_cleared or bool(life.loaded and life.loaded.root)
+        if root == unedited:  # The state is guarded, and its roots do not show the edit yet.
+            has_edit = life.takes_edit = bool(check.unedited)
+        else:
+            has_edit = is_whole and (yield from check.hash()) != unedited
+        if not has_edit:
+            life.least_steps = {life.run: max(life.step + 1, life.least_steps.get(life.run, 0))}
+            raise Reload(_EDITED.format(step=life.step))
 
     def _require_sound_donor(self, audit_result: events.AuditResult) -> Flow[None]:
         """Gives up a copy that only repeats its one witness, if that has been outvoted.
@@ -272,6 +293,7 @@ class Auditing:
         check, before = self._life.check, self._life.check.root
         if not check.changed:
             yield from check.edited()
+            self._life.has_lone_edit |= bool(check.unedited)
             if check.parts or check.root != before:
                 yield effects.Withdraw()  # Pulls under way have copies of the old bytes.
                 yield from self.report_root()

@@ -196,7 +196,8 @@ class Following:
         if life.check.is_due:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
-        skipped = yield effects.Apply(stepped, scope)
+        takes_edit, life.takes_edit = life.takes_edit, False
+        skipped = yield effects.Apply(stepped, scope, takes_edit)
         if isinstance(skipped, effects.Spoiled):
             raise Reload(skipped.reason)
         if stepped.contributors:

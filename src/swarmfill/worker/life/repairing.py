@@ -11,6 +11,7 @@ import msgspec
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.worker import effects
+from swarmfill.worker.checking import verification
 from swarmfill.worker.life.auditing import Auditing
 from swarmfill.worker.life.joining import Joining
 from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
@@ -51,6 +52,8 @@ class Repairing:
                     yield from self._rejoin(trouble.sources)
                 else:
                     must_pull |= isinstance(trouble, Reload)
+                if must_pull and life.check.parts and life.check.unedited:
+                    raise verification.edit_left_behind(life.step)  # No other trainer has made it.
                 if must_pull:
                     yield from life.custody.keep(life.is_verified)
                     if isinstance(trouble, Reload) and trouble.has_slow_links:

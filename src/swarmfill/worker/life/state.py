@@ -98,6 +98,10 @@ class LifeState:
         self.dispute: tuple[int, float] | None = None
         """The step and the time at which a standby's open dispute was first seen."""
         self.last_report: events.RootReport | None = None
+        self.takes_edit = False
+        """The next update follows on a declared edit, which this state has."""
+        self.has_lone_edit = False
+        """No audit has found a second copy of its last declared edit."""
         self.sources: tuple[str, ...] = ()
         self.omissions = Omissions(name)
         self.fate = Fate()
@@ -210,7 +214,7 @@ class LifeState:
         """Drops the news about a state that is being given up, but remembers a promotion."""
         self.is_promoted |= any(isinstance(news, effects.Promoted) for news in self.news)
         self.news.clear()
-        self.dispute, self.table = None, Table()
+        self.dispute, self.table, self.takes_edit = None, Table(), False
         self.part_repair = PartRepair(self.check)
 
     def count_mismatch(self, what: str, inherited: bool = False) -> Reload:

@@ -128,6 +128,8 @@ class Copies(events.Event, frozen=True):
     """How many of those have a rank."""
     is_parting: bool = False
     """It comes unasked, as the worker leaves. Of several that leave at once, the last counts 0."""
+    idlers: int = 0
+    """How many other workers follow the run with no rank, whether or not they hold its state."""
 
 
 class Fingerprints(events.Event, frozen=True):

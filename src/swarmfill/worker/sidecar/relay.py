@@ -239,7 +239,9 @@ class Relay:
             if each.name != group.name and each.proven_member and not (each.lagging or is_cut_off)
         ]
         trainers = sum(each.rank is not None for each in others)
-        return pipe.Copies(group.step, len(others), trainers, is_parting)
+        idlers = {each.name for each in group.members if each.rank is None}
+        idlers = (idlers | {each.name for each in group.learners}) - {group.name}
+        return pipe.Copies(group.step, len(others), trainers, is_parting, len(idlers))
 
     def _pass_fingerprints(self, name: str, theirs: Fingerprints) -> None:
         with contextlib.suppress(ConnectionError):

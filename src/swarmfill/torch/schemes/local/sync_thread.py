@@ -53,7 +53,7 @@ class SyncThread(ABC):
         self.share = self._share()
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
-        self._is_held = self._is_committing = False
+        self._is_held = self._is_committing = self._is_asked = False
         self._reverted = False
         """A repair has failed and the old state is back. No load begins until the trainer rests."""
         self._went_on = False
@@ -139,6 +139,17 @@ class SyncThread(ABC):
                 self._is_held = False
                 self._changed.notify_all()
 
+    def take_step(self) -> None:
+        """Has the thread take a step of the group now, and waits for that."""
+        with self._changed:
+            self._is_asked = True
+            self._wait(lambda: not (self._is_asked or self._is_committing))
+
+    @property
+    def can_step_early(self) -> bool:
+        """Whether `take_step` would cost the trainer none of its work."""
+        return True
+
     def await_repair(self) -> None:
         """Before a commit, since nothing may be prepared for a state that has been given up."""
         with self._changed:
@@ -199,7 +210,7 @@ class SyncThread(ABC):
                     with self._changed:
                         self.share, self._reverted = self._share(), False
                         self._is_committing = False
-                        if self._is_held:
+                        if self._is_held or self._waiting:
                             self._changed.notify_all()
                         if self._reloading:
                             self._reloading = False
@@ -219,6 +230,8 @@ class SyncThread(ABC):
             while not self._closed:
                 if self._is_held:
                     self._changed.wait()
+                elif self._is_asked:
+                    break
                 elif self._absent_s(now := time.monotonic()) > HUNG_S:
                     log.warning("The trainer has hung for %.0f s, and gives up its place.", HUNG_S)
                     self._changed.wait()
@@ -226,7 +239,7 @@ class SyncThread(ABC):
                     self._changed.wait(None if wait_s == math.inf else wait_s)
                 else:
                     break
-            self._is_committing = not self._closed
+            self._is_committing, self._is_asked = not self._closed, False
             return not self._closed
 
     def _share(self) -> tuple[int, int]:

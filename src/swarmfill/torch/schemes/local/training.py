@@ -302,6 +302,15 @@ class LocalTraining(Scheme, Generic[S]):
             else:
                 stack.callback(self._pin)
             yield
+            if not undo:  # No other copy could take another dtype or shape.
+                core.controls.require_form(self.state.reformed())
+        if core.controls.has_new_edit and self._sync_thread.can_step_early:
+            with contextlib.suppress(GaveUp):  # From then on, no copy goes on without the edit.
+                self._sync_thread.take_step()
+
+    def take_empty_step(self, core: api.Worker) -> None:
+        assert self._sync_thread
+        self._sync_thread.take_step()
 
     def _follow(self, core: api.Worker) -> None:
         """No swap is under way, so what the model's tensors are now is meant to stay."""
