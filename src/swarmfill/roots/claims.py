@@ -43,6 +43,8 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     """
     revalued: Root = b""
     """If only its plain values have changed at this step, the root that it had before."""
+    unseen: bool = False
+    """Its trainer has had no batch for this step or the last, so the program has missed a turn."""
 
     @classmethod
     def of_copy(cls, step: int, donor: str = "") -> Lineage:

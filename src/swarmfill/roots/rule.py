@@ -104,9 +104,13 @@ def _left(claim: Claim, logged: bytes) -> Claim:
 
 
 def _outdated(claims: Sequence[Claim]) -> list[str]:
-    """The copies of a state that all of its trainers have edited in a declared block."""
+    """The copies of a state that all of its trainers have edited in a declared block.
+
+    One whose program has missed its turn gives way, as a standby does.
+    """
     edits = [each.lineage for each in claims if each.trains and not each.lineage.changed]
-    kept = {each.root for each in claims if each.trains}
+    kept = {each.root for each in claims if each.trains and not each.lineage.unseen}
+    kept |= {each.root for each in claims if each.lineage.unedited}  # A guarded state's.
     left = {each.unedited for each in edits} - kept - {b""}
     return [each.name for each in claims if each.root in left]
 

@@ -52,6 +52,7 @@ class Weights:
         """The other names of tied weights."""
         self.names: dict[int, str] = {}
         self._buffers: dict[str, tuple[torch.nn.Module, str]] = {}
+        self._constants: dict[str, torch.Tensor] = {}
         self._extra: dict[str, torch.nn.Module] = {}
         unmatched = set(constant)
         for prefix, module in modules_of(model):
@@ -65,6 +66,7 @@ class Weights:
                     each for each in constant if fnmatchcase(prefix + key, plain(each))
                 }:
                     self._replicate(f"model.{prefix}{key}", buffer)
+                    self._constants[f"model.{prefix}{key}"] = buffer
                     unmatched -= patterns
                 else:
                     spec_of(f"model.{prefix}{key}", buffer)
@@ -76,6 +78,7 @@ class Weights:
         self._require_nothing_else(model)
         self._require_small_buffers()
         self._checked_at, self._forms = self._registrations, self._parameter_forms()
+        self._constant_slots = self._find_constants()
 
     @property
     def buffer_slots(self) -> Mapping[str, tuple[torch.nn.Module, str]]:
@@ -84,8 +87,9 @@ class Weights:
 
     def require_unmoved(self) -> None:
         """Otherwise a join would fill, and the group would train, what the model has lost."""
-        now = self._parameter_forms()
-        for name in (name for name in now | self._forms if now.get(name) != self._forms.get(name)):
+        now, self._constant_slots = self._parameter_forms(), self._find_constants()
+        moved = [name for name in now | self._forms if now.get(name) != self._forms.get(name)]
+        for name in (*moved, *self._reassigned()):
             raise ConfigError(
                 f"{name!r} was replaced, or moved to another device or dtype, after the model was "
                 "handed over. Nothing has changed. Do that before making the optimizer."
@@ -93,8 +97,51 @@ class Weights:
 
     def require_unreplaced(self) -> None:
         """For a member. It walks the model only after some module has registered something."""
-        if self._checked_at == (count := self._registrations):
-            return
+        if self._checked_at != self._registrations:
+            self._walk()
+        for name in self._reassigned():
+            raise NotReproducible(
+                f"The constant buffer {name!r} was replaced by another tensor, which the group "
+                "does not replicate, so this worker has left. Assign it inside `with "
+                "worker.editing():`, or take it out of constant_buffers."
+            )
+
+    def adopt_constants(self) -> None:
+        """Where the program may change the state, it may also assign to a constant buffer."""
+        if self._constants and self._checked_at != self._registrations:
+            self._constant_slots = self._find_constants()
+        for name, new in self._reassigned().items():
+            old, (module, key) = self._constants[name], self._constant_slots[name]
+            if new is None or (new.shape, new.dtype) != (old.shape, old.dtype):
+                raise reformed(name)
+            assign(old, new.detach())
+            module._buffers[key] = old
+
+    def _reassigned(self) -> dict[str, torch.Tensor | None]:
+        """The constant buffers that now have other tensors, with other values.
+
+        A forward pass may leave a cast of one in its place. A mere copy gives way to the original.
+        """
+        found = {}
+        for name, (module, key) in self._constant_slots.items():
+            if (new := module._buffers.get(key)) is (old := self._constants[name]):
+                continue
+            if new is None or not _is_same(old.to(new.device, new.dtype), new):
+                found[name] = new
+            elif (new.device, new.dtype) == (old.device, old.dtype):
+                module._buffers[key] = old
+        return found
+
+    def _find_constants(self) -> dict[str, tuple[torch.nn.Module, str]]:
+        return {
+            name: (module, key)
+            for prefix, module in (modules_of(self.model) if self._constants else ())
+            for key in module._buffers
+            if (name := f"model.{prefix}{key}") in self._constants
+        }
+
+    def _walk(self) -> None:
+        count, self._constant_slots = self._registrations, self._find_constants()
         for name, (now, *_) in self._parameter_forms().items():
             if name in self._forms and self._forms[name][0] != now:
                 raise NotReproducible(
@@ -189,6 +236,13 @@ class Weights:
 # They stay, since a change to PyTorch's tables of hooks fails any thread that is building a model.
 hooks.register_module_parameter_registration_hook(Weights.note_registration)
 hooks.register_module_module_registration_hook(Weights.note_registration)
+
+
+def reformed(name: str) -> NotReproducible:
+    return NotReproducible(
+        f"{name!r} has been given another dtype or shape, which no other copy of the state can "
+        "take, so this worker has left. To do that, found a new run from the changed model."
+    )
 
 
 def require_no_inner_ddp(model: torch.nn.Module) -> None:

@@ -102,6 +102,8 @@ class LifeState:
         """The next update follows on a declared edit, which this state has."""
         self.has_lone_edit = False
         """No audit has found a second copy of its last declared edit."""
+        self.unseen_through = -1
+        """The last step whose gradient is `unseen`, as `Lineage` has it."""
         self.sources: tuple[str, ...] = ()
         self.omissions = Omissions(name)
         self.fate = Fate()

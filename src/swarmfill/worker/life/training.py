@@ -117,6 +117,7 @@ class Training:
         else:
             yield from check.hash(fresh=True)
         self._auditing.note_check()
+        is_unseen = life.unseen_through - 1 <= life.step <= life.unseen_through
         hash_s = 0.0 if check.parts else (yield effects.Cost())
         yield effects.Tell(
             msgspec.structs.replace(
@@ -126,7 +127,7 @@ class Training:
                 hash_s=hash_s,
                 run=life.run,
                 applied=life.has_trained,
-                lineage=life.verification.lineage,
+                lineage=msgspec.structs.replace(life.verification.lineage, unseen=is_unseen),
                 parts=check.parts,
             )
         )

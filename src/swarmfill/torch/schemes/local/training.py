@@ -41,7 +41,7 @@ from swarmfill.torch.state.keeping import values_kept
 from swarmfill.torch.state.restoring import OWN, values_of
 from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
-from swarmfill.torch.state.weights import Weights
+from swarmfill.torch.state.weights import Weights, reformed
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
 from swarmfill.worker.joining.moving import Adopt
@@ -94,6 +94,9 @@ class LocalState(TorchState):
             stored = values[OWN]["notes"].get("sizes") or values["outer"].get("sizes")
             self.entering_with.require_fit(Memory.of(1, stored).recipe)
         return load
+
+    def adopt_constants(self) -> None:
+        self._weights.adopt_constants()
 
     def begin_run(self) -> None:
         super().begin_run()
@@ -300,13 +303,22 @@ class LocalTraining(Scheme, Generic[S]):
             if undo:
                 stack.enter_context(values_kept(model))
             else:
-                stack.callback(self._pin)
+                stack.enter_context(self._following_edit())
             yield
-            if not undo:  # No other copy could take another dtype or shape.
-                core.controls.require_form(self.state.reformed())
         if core.controls.has_new_edit and self._sync_thread.can_step_early:
             with contextlib.suppress(GaveUp):  # From then on, no copy goes on without the edit.
                 self._sync_thread.take_step()
+
+    @contextlib.contextmanager
+    def _following_edit(self) -> Iterator[None]:
+        try:
+            yield
+            self.state.adopt_constants()
+        finally:
+            if not (names := self.state.reformed()):
+                self._pin()
+        if names:
+            raise reformed(names[0])
 
     def take_empty_step(self, core: api.Worker) -> None:
         assert self._sync_thread

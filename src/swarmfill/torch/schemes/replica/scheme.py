@@ -227,6 +227,7 @@ class Replica(Scheme):
         self._modes.train()
         self._vector.clear()
         self._counts.clear()
+        core.controls.note_unseen_step()
         return self._commit(core, None, NO_WEIGHT)
 
     @contextlib.contextmanager
@@ -238,6 +239,7 @@ class Replica(Scheme):
             try:
                 with values_kept(self._model) if undo else contextlib.nullcontext():
                     yield
+                self._weights.adopt_constants()
             finally:
                 self._modes.train()
                 self._follow_freezing()
@@ -329,6 +331,7 @@ class Replica(Scheme):
             if self._after_step:
                 with self._weights.noting_changes(self.state.stepped_buffers):
                     self._after_step(step)
+                self._weights.adopt_constants()
                 self._follow_freezing()
         self._counts.clear()
         self._marks = self._mark()
