@@ -45,6 +45,12 @@ def test_an_idle_copy_gives_way_to_a_declared_edit_and_a_trainer_does_not():
     assert (finding.root, finding.repaired) == (b"x", ("a",))
 
 
+def test_so_do_trainers_whose_programs_have_missed_their_turn():
+    idle = [computed(name, b"x", at, unseen=True) for at, name in enumerate("ab")]
+    finding = weigh(STEP, [*idle, computed("c", b"y", 2, unedited=b"x")])
+    assert (finding.root, finding.repaired, finding.stopped) == (b"y", ("a", "b"), ())
+
+
 def test_a_state_that_was_computed_from_damage_has_no_vote():
     senior = changed("a", b"", b"y", 0)
     assert weigh(STEP, [senior, computed("b", b"x", proven=False)]).repaired == ("a",)

@@ -143,13 +143,23 @@ def test_with_no_program_running_any_change_is_damage_at_once(lent):
     assert seals.broken == {2}
 
 
-def test_a_declared_edit_is_right_at_once_and_has_its_root_from_the_next_step(lent):
+def test_a_declared_edit_is_right_at_once_and_has_its_root_once_an_update_takes_it(lent):
     seals, memory = lent
     memory.held[2] = b"merged"
     seals.edit()
     assert seals.verify() and seals.roots[2] == b"root of b" and not seals.attested_roots()
-    assert seals.seal() == {2: b"root of b"} and seals.attested_roots()[2] == b"root of merged"
-    assert not seals.seal()
+    seals.seal()  # An update that was decided without the editor.
+    assert seals.edited == {2} and seals.roots[2] == b"root of b"
+    seals.take_edit()
+    assert not seals.edited and seals.attested_roots()[2] == b"root of merged"
+
+
+def test_the_bytes_from_before_an_edit_repair_no_damage_to_it(lent):
+    seals, memory = lent
+    memory.held[2] = b"merged"
+    seals.edit()
+    seals.is_lent, memory.held[2] = False, b"flipped"
+    assert not seals.verify() and seals.damage() == {2: b"root of merged"}
 
 
 def test_a_pass_may_check_only_the_blocks_that_it_reads(sealed):

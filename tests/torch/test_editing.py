@@ -1,68 +1,26 @@
 """A loop changes replicated tensors between two commits, in a declared block or outside one."""
 
 import contextlib
-import tempfile
+import os
+import signal
 import threading
 import time
 
 import pytest
-import safetensors.torch
 import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 from swarmfill import ConfigError, NotReproducible, SwarmfillError, checkpoint
-from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch import Replica, StreamingDiLoCo
 from swarmfill.torch.state.sharding import local
+from tests.torch.edits import Tuned, each_scheme, frozen_in
+from tests.torch.edits import folder as folder
 from tests.torch.nodes import Job, whole
 from tests.torch.schemes.streaming import wait_for
 from tests.torch.support import bits, in_background, together
 from tests.worker.rescue_files import is_marked, rescue_files
-
-SCHEMES = {
-    "replica": Replica,
-    "diloco": lambda *built: DiLoCo(*built, inner_steps=2),
-    "streaming": lambda *built: StreamingDiLoCo(*built, inner_steps=2),
-}
-each_scheme = pytest.mark.parametrize("scheme", SCHEMES)
-
-
-@pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
-    monkeypatch.setattr(tempfile, "tempdir", None)
-    folder.mkdir()
-    return folder
-
-
-class Tuned:
-    """A head on frozen weights that fill four blocks."""
-
-    def __init__(self, scheme):
-        self.model = nn.Sequential(nn.Linear(256, 256, bias=False), nn.Linear(256, 1))
-        self.frozen = nn.init.ones_(self.model[0].weight).requires_grad_(False)
-        optimizer = torch.optim.SGD(self.model[1].parameters(), 0.01)
-        self.replica = SCHEMES[scheme](self.model, optimizer)
-
-    def train(self, worker, steps):
-        end = worker.step + steps
-        while worker.step < end:
-            self.model(torch.full([256], 1e-3)).square().sum().backward()
-            worker.commit()
-
-    def sync_on(self, worker, steps):
-        """The sync thread takes steps without its trainer, as when the others train on."""
-        thread, end = self.replica._sync_thread, worker.core.step + steps
-        with thread._changed:
-            thread._send_at = lambda now: now if worker.core.step < end else now + 0.05
-            thread._changed.notify_all()
-        wait_for(lambda: worker.core.step >= end)
-        del thread._send_at
-
-
-def frozen_in(path):
-    return safetensors.torch.load_file(path)["model.0.weight"]
 
 
 @each_scheme
@@ -334,7 +292,9 @@ def evaluating(config, scheme, kind):
         job.step(worker)
 
 
-@pytest.mark.parametrize(("scheme", "kind"), [("replica", "ddp"), ("streaming", "fsdp")])
+@pytest.mark.parametrize(
+    ("scheme", "kind"), [("replica", "ddp"), ("replica", "fsdp"), ("streaming", "fsdp")]
+)
 def test_each_rank_gets_its_rows_back(lab, scheme, kind):
     lab.run(2, evaluating, lab.config("a"), scheme, kind)
 
@@ -377,3 +337,52 @@ def test_plain_diloco_hashes_no_ranks_rows_inside_the_block(lab):
     sound = lab.start(1, outlasting_a_sync, lab.config("a"), False)
     editing = lab.start(2, outlasting_a_sync, lab.config("b", "a"), True)
     assert (lab.results(editing), lab.results(sound)) == ([0, 0], [0])
+
+
+def failing(config, scheme, folder):
+    """Rank 1 writes its rows only after rank 0 has left the block with an error."""
+    job = Job(scheme, "fsdp")
+    with job.replica.found(config) as worker:
+        job.step(worker)
+        with contextlib.suppress(KeyError), worker.editing(undo=True), torch.no_grad():
+            if dist.get_rank():
+                wait_for((folder / "left").exists)
+                local(job.bare.frozen.weight).add_(1)
+                (folder / "written").touch()
+                wait_for((folder / "looked").exists)
+            raise KeyError
+        if not dist.get_rank():
+            (folder / "left").touch()
+            wait_for((folder / "written").exists)
+            assert worker.core.controls._is_editing
+            (folder / "looked").touch()
+        for _ in range(8):
+            job.step(worker)
+
+
+@pytest.mark.parametrize("scheme", ["replica", "diloco"])
+def test_after_an_error_rank_0_stays_in_the_block_until_all_have_left_it(lab, tmp_path, scheme):
+    lab.run(2, failing, lab.config("a"), scheme, tmp_path)
+
+
+def dying(config, folder):
+    os.environ["TMPDIR"] = str(folder)
+    model = nn.Sequential(nn.Linear(256, 256).requires_grad_(False), nn.Linear(256, 2))
+    nn.init.ones_(model[0].weight)
+    fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
+    replica = StreamingDiLoCo(model, torch.optim.SGD(model[1].parameters(), 0.01), inner_steps=2)
+    with replica.found(config) as worker:
+        while worker.core.step < 3:
+            model(torch.ones(256)).sum().backward()
+            worker.commit()
+        with worker.editing(undo=True), torch.no_grad():
+            local(model[0].weight).add_(1)
+            if dist.get_rank():
+                os.kill(os.getpid(), signal.SIGKILL)
+            dist.barrier()
+
+
+def test_rank_0_puts_back_the_rows_of_a_rank_that_dies_in_the_block(lab, folder):
+    lab.ends(lab.start(2, dying, lab.config("a"), folder))
+    (file,) = rescue_files(folder)
+    assert not is_marked(file) and (frozen_in(file) == 1).all()

@@ -12,6 +12,7 @@ from swarmfill import JoinRefused, NotReproducible, SwarmfillError, checkpoint
 from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch import whole
+from tests.cli.site import eventually
 from tests.ports import free_address
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
 from tests.worker.rescue_files import folder as folder
@@ -152,6 +153,43 @@ def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags):
         assert not waiting.done() and (spare.state["teacher"] == 3).all()
         standby.interrupt()
         assert isinstance(waiting.exception(), swarmfill.WorkerClosed)
+
+
+def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path, folder):
+    trainer, spare = programs
+    with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
+        waiting = in_background(standby.wait)
+        while standby.step < 5:
+            train(worker, worker.step + 1)
+        eventually(lambda: standby.step == worker.step)
+        with spare.applying:
+            train(worker, edited_at := worker.step + 1)
+            with worker.editing():
+                trainer.state["teacher"] *= 3
+            train(worker, edited_at + 1)
+            worker.close()
+        eventually(lambda: standby._engine.life.phase.name == "STANDBY_REPAIRING")
+        eventually(lambda: standby._engine.keeper.is_savable)
+        kept, (rescued,) = standby.save(tmp_path / "kept"), rescue_files(folder)
+        standby.interrupt()
+        waiting.exception()
+    for path, step, teacher in (kept, edited_at, 1), (rescued, edited_at + 1, 3):
+        assert swarmfill.restore(state := Program(None).state, path) == step
+        assert (state["teacher"] == teacher).all() and (state["weights"] == 1 + step / 2).all()
+
+
+def test_a_save_after_an_edit_replaces_one_of_the_same_step(programs, tmp_path):
+    state, path = programs[0].state, tmp_path / "checkpoint"
+    with programs[0].enter() as worker:
+        train(worker, 2)
+        for factor in 3, 5:
+            worker.save(path)
+            with worker.editing():
+                state["teacher"] *= factor
+            assert worker._engine._saver.is_unsaved
+        assert worker.save(path) == path
+    swarmfill.restore(saved := Program(None).state, path)
+    assert (saved["teacher"] == 15).all()
 
 
 @pytest.mark.parametrize("fails", [False, True])

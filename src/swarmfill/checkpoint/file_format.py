@@ -90,6 +90,8 @@ class Contents:
     """Its seeded state is not a member's own of this step, and may be older."""
     limit: int | None = None
     """How many earlier files its writer kept, told or not. None up to release 0.6.0."""
+    edits: int = 0
+    """How many declared edits its writer had made since the step's update."""
 
 
 class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -117,6 +119,7 @@ class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     doubted: str | msgspec.UnsetType = msgspec.UNSET
     second_hand: str | msgspec.UnsetType = msgspec.UNSET
     limit: str | msgspec.UnsetType = msgspec.UNSET
+    edits: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -195,6 +198,7 @@ def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
         "1" if contents.doubted else msgspec.UNSET,
         "1" if contents.second_hand else msgspec.UNSET,
         msgspec.UNSET if contents.limit is None else str(contents.limit),
+        str(contents.edits) if contents.edits else msgspec.UNSET,
     )
 
 
@@ -308,6 +312,7 @@ def contents_of(metadata: Metadata) -> Contents:
         bool(metadata.doubted),
         bool(metadata.second_hand),
         int(metadata.limit) if metadata.limit else None,
+        max(int(metadata.edits or 0), 0),
     )
 
 

@@ -182,6 +182,10 @@ def outranked(new: Checkpoint, old: Checkpoint, doubt: str = "") -> str:
     elif theirs.step > ours.step and not is_later(ours, theirs) and not old.spoiled(new, Worst.NAN):
         whose = "this" if theirs.run == ours.run else "another"
         reason = f"it holds a later step, {theirs.step}, of {whose} run"
+    elif _is_edited_from(old, new) and not old.spoiled(new, Worst.NAN):
+        reason = "it holds the same step of this run, after a declared edit"
+    elif _is_edited_from(new, old):
+        reason = doubt
     elif theirs.step == ours.step and theirs.root != ours.root and old.confirmed > new.confirmed:
         reason = "it holds other bytes for the same step, and more workers vouched for those"
     elif is_staler(new, old):
@@ -214,8 +218,14 @@ def serves_for(saved: Contents, ours: Contents, or_anothers: bool) -> bool:
     return is_equal or ours.second_hand or (or_anothers and is_anothers)
 
 
+def _is_edited_from(new: Checkpoint, old: Checkpoint) -> bool:
+    ours, theirs = new.contents, old.contents
+    same_step = (ours.run, ours.step) == (theirs.run, theirs.step)
+    return same_step and ours.edits > theirs.edits and ours.root != theirs.root
+
+
 def _has_changed(new: Checkpoint, old: Checkpoint) -> bool:
-    """One step has one state, so a copy has gone wrong, and the later one has had more time to."""
+    """With no edit between them, a copy has gone wrong, and the later has had more time to."""
     ours, theirs = new.contents, old.contents
     same_step = (ours.run, ours.step) == (theirs.run, theirs.step)
     return same_step and len(set(ours.witnesses)) <= len(set(theirs.witnesses))
@@ -235,7 +245,7 @@ def supersedes(new: Checkpoint, old: Checkpoint) -> bool:
     ours, theirs = new.contents, old.contents
     return (
         ours.run == theirs.run
-        and (ours.step > theirs.step or is_same(new, old))
+        and (ours.step > theirs.step or is_same(new, old) or _is_edited_from(new, old))
         and new.confirmed >= old.confirmed
         and not new.spoiled(old)
     )

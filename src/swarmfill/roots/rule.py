@@ -110,7 +110,7 @@ def _outdated(claims: Sequence[Claim]) -> list[str]:
     """
     edits = [each.lineage for each in claims if each.trains and not each.lineage.changed]
     kept = {each.root for each in claims if each.trains and not each.lineage.unseen}
-    kept |= {each.root for each in claims if each.lineage.unedited}  # A guarded state's.
+    kept |= {each.root for each in claims if each.lineage.unedited}
     left = {each.unedited for each in edits} - kept - {b""}
     return [each.name for each in claims if each.root in left]
 

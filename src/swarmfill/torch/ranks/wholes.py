@@ -242,11 +242,43 @@ class Wholes:
 
     def take_gradients(self) -> None:
         """On rank 0. What the loop has done to a shard is then seen in its whole, and refused."""
-        for (own, whole, _, gradient), mark in zip(self._kept, self._marks, strict=True):
+        for (own, whole, _, gradient), mark in self._marked():
             if whole is not own:
                 whole.grad = None if own.grad is None else gradient.detach()
                 if _mark_of(own) != mark:
                     torch.autograd.graph.increment_version(whole)
+
+    @contextlib.contextmanager
+    def excused(self) -> Iterator[None]:
+        """On every rank: what is written meanwhile will be put back, and so is no change."""
+        were_same = [_mark_of(each.own) == mark for each, mark in self._marked()]
+        try:
+            yield
+        finally:
+            pairs = zip(self._marked(), were_same, strict=True)
+            self._marks = [_mark_of(each.own) if same else mark for (each, mark), same in pairs]
+
+    @contextlib.contextmanager
+    def rows_kept(self, tensors: Iterable[torch.Tensor]) -> Iterator[None]:
+        """On rank 0: puts the other ranks' rows of these back, even those of a rank that has died.
+
+        Only on the CPU do the ranks write into the wholes.
+        """
+        wanted = set(map(id, tensors))
+        homes = [
+            values.data
+            for own, whole, values, _ in self._kept
+            if id(whole) in wanted and whole is not own and local(own).is_cpu
+        ]
+        kept = [each.clone() for each in homes]
+        try:
+            yield
+        finally:
+            for home, before in zip(homes, kept, strict=True):
+                home.copy_(before)
+
+    def _marked(self) -> Iterator[tuple[_Param, int]]:
+        return zip(self._kept, self._marks, strict=True)
 
     def drop_gradients(self) -> None:
         for each in self._kept:

@@ -70,6 +70,8 @@ class Life:
         self.team, self.closed = team, False
         self.stack = contextlib.ExitStack()
         self.stack.enter_context(team.guard())
+        self.unwinding = contextlib.ExitStack()
+        """What rank 0 closes once it knows that the others have got as far, at the next call."""
         handled.note_beginning()
         team.node.begin_life()
 
@@ -77,8 +79,13 @@ class Life:
         """As in one process, a `ValueError`, a `TypeError` or a failed save closes nothing."""
         if self.closed:
             raise WorkerClosed("This worker has left the group. Join again.")
+
+        def leading(gathered: list[Any]) -> T:
+            self.unwinding.close()
+            return lead(gathered)
+
         try:
-            return self.team.call(name, lead, given)
+            return self.team.call(name, leading, given)
         except BaseException as error:
             harmless = isinstance(error, ValueError | TypeError) or (
                 name == "save"
@@ -92,7 +99,7 @@ class Life:
     def close(self, orderly: bool = True) -> None:
         if not self.closed:
             self.closed = True
-            with self.stack:
+            with self.stack, self.unwinding:
                 self.team.node.end_life(orderly)
 
     @contextlib.contextmanager
@@ -156,15 +163,24 @@ class RankWorker(Worker):
                 "Make a lasting change in Replica's after_step, or before `found`."
             )
         # The ranks' rows may be the state's own memory, so rank 0's block encloses all the others.
-        team, call = self._team, self._life.call
-        with contextlib.ExitStack() as block:
-            call("editing", lambda _: block.enter_context(self._real.editing(True)))
-            with contextlib.nullcontext() if team.node.leads else values_kept(team.weights.source):
+        team, life, block = self._team, self._life, contextlib.ExitStack()
+
+        def begin(_: object) -> None:
+            block.enter_context(self._real.editing(True))
+            block.enter_context(team.wholes.rows_kept(team.training.state.tensors.values()))
+
+        try:
+            life.call("editing", begin)
+            with team.wholes.excused(), values_kept(team.weights.source):
                 try:
                     yield
                 finally:
                     team.reshard()
-            call("the end of editing", lambda _: block.close())
+        finally:  # After an error no rank may wait, since the others may be in a collective.
+            life.unwinding.enter_context(block)
+            if life.closed:
+                life.unwinding.close()
+        life.call("the end of editing", lambda _: None)
 
     def ready(self) -> None:
         self._call("ready", lambda _: self._real.ready(), None)

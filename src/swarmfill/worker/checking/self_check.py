@@ -40,6 +40,8 @@ class SelfCheck:
         self._tensors: tuple[str, ...] = ()
         self.unedited = b""
         """As in `Lineage`."""
+        self.edits = 0
+        """How many declared blocks may have changed the state at this step."""
         self._earlier: list[bytes] = []
         """The roots that these very tensors have had at this step, with other plain values."""
         self.has_given = False
@@ -132,12 +134,12 @@ class SelfCheck:
 
     def edited(self) -> _Flow[None]:
         """Seals what a declared block has left. The state was as it was sealed before that."""
-        before, unedited = self.root, self.unedited
+        before, unedited, edits = self.root, self.unedited, self.edits
         self._forget()
         if sealed := (yield effects.Seal(edited=True)):
             self._take_seal(sealed)
         yield from self.hash()
-        self._early = True
+        self._early, self.edits = True, edits + bool(self.unedited or before != self.root)
         if not self.parts:  # A later block may have put the first one's bytes back.
             self.unedited = (unedited or before) if (unedited or before) != self.root else b""
 
@@ -201,5 +203,5 @@ class SelfCheck:
 
     def _forget(self) -> None:
         self.root = self._seal = self.unedited = b""
-        self._earlier = []
+        self._earlier, self.edits = [], 0
         self.is_sealed = self.is_due = self._early = False

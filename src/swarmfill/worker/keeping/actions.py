@@ -91,6 +91,8 @@ class Others(NamedTuple):
     """A member that holds the state is known to stay."""
     are_behind: bool = False
     """Workers stay that all still lack the step."""
+    are_idle: bool = False
+    """Workers stay, and none of them trains."""
 
 
 @dataclass(frozen=True)

@@ -56,7 +56,7 @@ class Auditing:
         lineage = life.verification.lineage
         disputes = life.verification.disputes or (lineage.changed and lineage.guarded)
         if copy := life.custody.offered:
-            life.custody.offered = copy._replace(disputes=disputes)
+            life.custody.offered = copy._replace(disputes=disputes, edits=life.check.edits)
 
     def _is_dear(self) -> Flow[bool]:
         """Whether a check of the state takes a noticeable time."""

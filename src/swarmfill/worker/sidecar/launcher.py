@@ -72,6 +72,8 @@ class Launcher:
         self._lingered_at = 0.0
         self._heirs_step: int | None = None
         self._has_left = self._leaves_copy = self._is_closing = False
+        self.leaves_idlers = False
+        """It has left, and of the workers that stay, none trains."""
         self._parted = threading.Event()
         """Set when the sidecar has ended, or stays on only to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
@@ -238,6 +240,7 @@ class Launcher:
             with contextlib.suppress(queue.Empty):
                 if copies := self._parting_copies.get(timeout=_EXIT_S):
                     self._leaves_copy = copies.members > 0
+                    self.leaves_idlers = copies.idlers > 0 == copies.trainers
         return self._leaves_copy
 
     def leave_ahead(self, step: int) -> bool:

@@ -300,12 +300,12 @@ class LocalTraining(Scheme, Generic[S]):
                 if not undo:  # The step that was under way may have ranked a joiner.
                     self._require_only_trainer()
                 stack.enter_context(core.controls.editing(seals=not undo))
-            if undo:
-                stack.enter_context(values_kept(model))
-            else:
+            if not undo:
                 stack.enter_context(self._following_edit())
+            elif not self.team:  # Each rank keeps its own.
+                stack.enter_context(values_kept(model))
             yield
-        if core.controls.has_new_edit and self._sync_thread.can_step_early:
+        if not undo and core.controls.has_new_edit and self._sync_thread.can_step_early:
             with contextlib.suppress(GaveUp):  # From then on, no copy goes on without the edit.
                 self._sync_thread.take_step()
 

@@ -237,7 +237,8 @@ class Replica(Scheme):
         self._require_unmarked()
         with core.controls.editing(seals=not undo):
             try:
-                with values_kept(self._model) if undo else contextlib.nullcontext():
+                keeps = undo and not self.team  # Each rank keeps its own.
+                with values_kept(self._model) if keeps else contextlib.nullcontext():
                     yield
                 self._weights.adopt_constants()
             finally:

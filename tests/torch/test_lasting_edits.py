@@ -1,0 +1,186 @@
+"""A declared edit reaches the copies that cannot make it, whenever its trainer goes."""
+
+import contextlib
+import threading
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import swarmfill
+from swarmfill import ConfigError, NotReproducible, checkpoint
+from swarmfill.torch import Replica
+from tests.torch.edits import Tuned, each_scheme, frozen_in
+from tests.torch.edits import folder as folder
+from tests.torch.schemes.streaming import wait_for
+from tests.torch.support import in_background, together
+from tests.worker.rescue_files import rescue_files
+
+
+@contextlib.contextmanager
+def following(spare, config, tuned, worker):
+    with spare.replica.standby(config) as standby:
+        waiting, goal = in_background(standby.core.wait), worker.core.step + 5
+        while standby.core.step < goal:
+            tuned.train(worker, 2)
+        try:
+            yield standby.core, waiting
+        finally:
+            standby.core.interrupt()
+            waiting.exception()
+
+
+@each_scheme
+@pytest.mark.parametrize("steps", [0, 1])
+def test_the_last_trainer_leaves_once_a_standby_has_its_edit(configs, folder, scheme, steps):
+    tuned, spare = Tuned(scheme), Tuned(scheme)
+    with tuned.replica.found(configs[0]) as worker, following(spare, configs[1], tuned, worker):
+        with worker.editing():
+            tuned.frozen.mul_(3)
+        tuned.train(worker, steps)
+        last = worker.step
+        worker.close()
+        assert (spare.frozen == 3).all() and worker.step == last and not rescue_files(folder)
+
+
+def test_a_standby_applies_no_update_that_follows_an_edit_which_it_lacks(configs, tmp_path, folder):
+    tuned, spare, may_apply = Tuned("streaming"), Tuned("streaming"), threading.Event()
+    tell = spare.replica._tell_progress
+    spare.replica._tell_progress = lambda *progress: may_apply.wait(60) and tell(*progress)
+    may_apply.set()
+    with (
+        tuned.replica.found(configs[0]) as worker,
+        following(spare, configs[1], tuned, worker) as (standby, _),
+    ):
+        may_apply.clear()
+        tuned.sync_on(worker, 2)
+        with worker.editing():
+            edited_at = worker.core.step
+            tuned.frozen.mul_(3)
+        assert worker.core.step > edited_at
+        worker.core.interrupt()
+        worker.close()
+        may_apply.set()
+        wait_for(lambda: standby._engine.life.phase.name == "STANDBY_REPAIRING")
+        wait_for(lambda: standby._engine.keeper.is_savable)
+        kept = standby.save(tmp_path / "kept")
+        assert checkpoint.read(kept, "read")[0].step == edited_at and (frozen_in(kept) == 1).all()
+        assert [bool((frozen_in(each) == 3).all()) for each in rescue_files(folder)] == [True]
+
+
+@pytest.mark.parametrize("is_saved_again", [False, True])
+def test_no_file_from_before_an_edit_mends_what_that_wrote(
+    configs, tmp_path, folder, is_saved_again
+):
+    tuned, path = Tuned("streaming"), tmp_path / "saved"
+    with pytest.raises(NotReproducible), tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        worker.save(path)
+        with worker.editing():
+            tuned.frozen.mul_(3)
+        tuned.train(worker, 4)
+        if is_saved_again:
+            worker.save(path)
+        tuned.frozen.data.view(torch.int32)[0, 0] ^= 1
+        tuned.train(worker, 10_000)
+    files = [*rescue_files(folder), path]
+    if is_saved_again:
+        assert (frozen_in(checkpoint.mend(files, tmp_path / "mended")) == 3).all()
+    else:
+        with pytest.raises(ConfigError, match=r"0\.weight"):
+            checkpoint.mend(files, tmp_path / "mended")
+
+
+def test_an_edit_that_no_holder_could_take_is_refused(configs):
+    tuned = Tuned("streaming")
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        with pytest.raises(NotReproducible, match="another dtype or shape"), worker.editing():
+            tuned.frozen.data = tuned.frozen.half()
+
+
+def test_a_standby_takes_an_edit_that_changes_the_gradients_length(configs):
+    tuned, spare = Tuned("replica"), Tuned("replica")
+    with (
+        tuned.replica.found(configs[0]) as worker,
+        following(spare, configs[1], tuned, worker) as (standby, waiting),
+    ):
+        with worker.editing():
+            tuned.model[1].bias.requires_grad_(False)
+        goal = worker.step + 5
+        while standby.step < goal and not waiting.done():
+            tuned.train(worker, 1)
+        assert not (waiting.done() or spare.model[1].bias.requires_grad)
+
+
+@pytest.mark.parametrize("size", [2, 3])
+def test_workers_that_sat_a_step_out_take_the_edit_that_followed_it(configs, size):
+    def build():
+        model = nn.Linear(1, 1)
+        sampler = swarmfill.Sampler(4 * size + 1, 1, epochs=3)
+        return model, Replica(model, torch.optim.SGD(model.parameters(), 0.01), sampler=sampler)
+
+    def loop(at, worker):
+        model, replica = built[at]
+        (group,) = replica._optimizers["optimizer"].param_groups
+        for _ in worker.batches(range(4 * size + 1)):
+            model(torch.ones(1)).backward()
+            worker.commit()
+            if replica.sampler.epoch == 1 and not editors:
+                editors.append(at)
+                with worker.editing():
+                    group["lr"] = 0.5
+        done.wait(60)
+        return replica._optimizers["optimizer"].param_groups[0]["lr"]
+
+    built, editors, done = [build() for _ in range(size)], [], threading.Barrier(size)
+    assert together(configs[:size], [each[1] for each in built], loop) == [0.5] * size
+
+
+class Masked(Tuned):
+    def _adapt(self, scheme, optimizer, **options):
+        self.model.register_buffer("mask", torch.ones(4))
+        return super()._adapt(scheme, optimizer, constant_buffers=["mask"], **options)
+
+
+def mask_in(path):
+    return safetensors.torch.load_file(path)["model.mask"]
+
+
+@each_scheme
+def test_an_edit_may_assign_a_constant_buffer(configs, tmp_path, scheme):
+    tuned = Masked(scheme)
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 2)
+        with worker.editing():
+            tuned.model.mask = torch.zeros(4)
+        tuned.train(worker, 2)
+        assert not (tuned.model.mask.any() or mask_in(worker.save(tmp_path / "saved")).any())
+
+
+def test_so_may_after_step(configs, tmp_path):
+    tuned = Masked("replica", after_step=lambda n: setattr(model, "mask", model.mask + 1))
+    model = tuned.model
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 2)
+        assert (mask_in(worker.save(tmp_path / "saved")) == 3).all()
+
+
+@each_scheme
+def test_anywhere_else_it_may_only_be_copied_or_cast(configs, scheme):
+    tuned = Masked(scheme)
+    with tuned.replica.found(configs[0]) as worker:
+        for change in torch.clone, torch.Tensor.half:
+            tuned.model.mask = change(tuned.model.mask)
+            tuned.train(worker, 1)
+        tuned.model.mask = torch.zeros(4)
+        with pytest.raises(NotReproducible, match=r"'model\.mask' was replaced"):
+            tuned.train(worker, 1)
+
+
+def test_nor_is_one_left_behind_before_the_run(configs):
+    tuned = Masked("replica")
+    tuned.model.mask = torch.zeros(4)
+    with pytest.raises(ConfigError, match=r"'model\.mask' was replaced"):
+        tuned.replica.found(configs[0])
