@@ -6,11 +6,8 @@ import threading
 import pytest
 import safetensors.torch
 import torch
-from torch import nn
 
-import swarmfill
 from swarmfill import ConfigError, NotReproducible, checkpoint
-from swarmfill.torch import Replica
 from tests.torch.edits import Tuned, each_scheme, frozen_in
 from tests.torch.edits import folder as folder
 from tests.torch.schemes.streaming import wait_for
@@ -116,26 +113,22 @@ def test_a_standby_takes_an_edit_that_changes_the_gradients_length(configs):
 
 @pytest.mark.parametrize("size", [2, 3])
 def test_workers_that_sat_a_step_out_take_the_edit_that_followed_it(configs, size):
-    def build():
-        model = nn.Linear(1, 1)
-        sampler = swarmfill.Sampler(4 * size + 1, 1, epochs=3)
-        return model, Replica(model, torch.optim.SGD(model.parameters(), 0.01), sampler=sampler)
-
     def loop(at, worker):
-        model, replica = built[at]
-        (group,) = replica._optimizers["optimizer"].param_groups
-        for _ in worker.batches(range(4 * size + 1)):
-            model(torch.ones(1)).backward()
-            worker.commit()
-            if replica.sampler.epoch == 1 and not editors:
-                editors.append(at)
-                with worker.editing():
-                    group["lr"] = 0.5
+        tuned = group[at]
+        worker.core.controls.set_patience(60)
+        tuned.train(worker, 4 - worker.step)
         done.wait(60)
-        return replica._optimizers["optimizer"].param_groups[0]["lr"]
+        if at == size - 1:
+            tuned.train(worker, 1)
+            with worker.editing():
+                tuned.frozen.mul_(3)
+        else:
+            worker._sit_out()  # As `batches` does for a worker that has none.
+        tuned.train(worker, 12 - worker.step)
+        return bool((tuned.frozen == 3).all())
 
-    built, editors, done = [build() for _ in range(size)], [], threading.Barrier(size)
-    assert together(configs[:size], [each[1] for each in built], loop) == [0.5] * size
+    group, done = [Tuned("replica") for _ in range(size)], threading.Barrier(size)
+    assert all(together(configs[:size], [each.replica for each in group], loop))
 
 
 class Masked(Tuned):

@@ -177,6 +177,24 @@ class Controls:
             self._is_editing = False
             paused.close()  # After an error too, or no rescue file could be written.
 
+    @property
+    def has_new_edit(self) -> bool:
+        """Whether the log has yet to hear of a declared edit, which takes a step."""
+        return bool(self._engine.life.check.unedited)
+
+    @property
+    def owes_edit(self) -> bool:
+        """Whether this is the only trainer, with an edit that none of its standbys may have."""
+        engine, life = self._engine, self._engine.life
+        if engine.closed or not life.has_lone_edit or life.rank is None:
+            return False
+        copies = engine.sidecar.copies()
+        return bool(copies and copies.idlers and life.standing and life.standing.size == 1)
+
+    def note_unseen_step(self) -> None:
+        """The next commit is none of the program's, which may therefore miss an edit."""
+        self._engine.life.unseen_through = self._engine.life.step + 1
+
     def require_no_block(self) -> None:
         if self._is_editing:
             raise ValueError("Leave the `editing` block first. Nothing was changed.")

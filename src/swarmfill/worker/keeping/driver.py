@@ -165,7 +165,8 @@ class Driver:
                 self._delete(until, on_good_exit)
             case actions.Leave(step=step):
                 with self._leaving:  # A second caller would not wait for the answer.
-                    return actions.Others(self._sidecar.leave(), self._sidecar.leave_ahead(step))
+                    has_member, are_behind = self._sidecar.leave(), self._sidecar.leave_ahead(step)
+                    return actions.Others(has_member, are_behind, self._sidecar.leaves_idlers)
             case actions.IsSaved():
                 return not self._saver.is_unsaved
             case actions.IsSound():

@@ -27,6 +27,7 @@ _ALONE = "This worker is the only member left"
 _UNSAVED = "This worker could not save its checkpoint"
 _FAILED = "This worker ends with an error, and knows of no other copy"
 _AHEAD = "This worker leaves, and its last step has yet to reach any worker that stays"
+_EDITED = "This worker leaves, and no worker that stays is known to have its declared edit"
 _UNCLOSED = "This worker's program exits without having closed it"
 _DISPUTED = "This worker stops with a state that may be the right one"
 _FOUNDER = "This worker is to found the next run, but has no handover_folder"
@@ -462,6 +463,8 @@ class Keeper:
         others: actions.Others = yield leave
         if others.are_behind:  # Its sidecar may be killed while it sends the updates.
             yield from self._keep_for_good(_AHEAD)
+        elif others.are_idle and self._life.has_lone_edit:
+            yield from self._keep_for_good(_EDITED)
         elif is_undecided and not (is_bad or others.has_member):
             yield Write(_UNCLOSED, Until.GOOD_EXIT, self._series)
 

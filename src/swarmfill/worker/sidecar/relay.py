@@ -91,13 +91,15 @@ class Relay:
                 del message
             self._is_leaving, self._withheld = True, None
             port.announce_leaving(self._listener.port)
+            idlers = self._copies(is_parting=False).idlers  # They turn away from a leaver.
             self._group.submit(events.Leave())
             with contextlib.suppress(TimeoutError):  # The node may be stuck.
                 parting = None
                 while parting != events.Left():
                     parting = await asyncio.wait_for(self._parting.get(), 2 * LEAVE_S)
                     with contextlib.suppress(ConnectionError):
-                        self._trainer.send(self._copies(is_parting=True))
+                        copies = self._copies(is_parting=True)
+                        self._trainer.send(msgspec.structs.replace(copies, idlers=idlers))
             # `wait_for` can swallow a cancellation, and a task that lives on would keep the port.
             asyncio.get_running_loop().call_later(_CANCEL_S, os._exit, 0)
             for task in running:
