@@ -372,7 +372,7 @@ def dying(config, folder):
     fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
     replica = StreamingDiLoCo(model, torch.optim.SGD(model[1].parameters(), 0.01), inner_steps=2)
     with replica.found(config) as worker:
-        while worker.core.step < 3:
+        for _ in range(8):
             model(torch.ones(256)).sum().backward()
             worker.commit()
         with worker.editing(undo=True), torch.no_grad():
