@@ -41,7 +41,7 @@ The rule says which state is right. It cannot say whether a wrong one should be 
 | A lone worker puts a single changed bit back, and trains on. | It was built, and passed. But halving a rate of 0.1 in an array changes one bit, and the run went on at the old rate. The worker now puts the bit back and stops, so its rescue file is sound. It goes on only if the bit flipped after its gradient, when no program ran, or if another trainer had another change. |
 | A declared edit by one worker wins, and all others pull it. | A flip inside that block would overwrite every copy, and an edit that each worker makes would be applied twice. |
 | A lasting edit under DiLoCo with several trainers | They reach it at different steps of the group, so each would be outvoted in turn, and the edit undone. It is refused before the block begins. |
-| A streaming edit gets its new roots at once. | The log may hold that step's roots already, and they stand against any number. It gets them at the next step. |
+| A streaming edit gets its new roots at once. | The log may hold that step's roots already, and they stand against any number. It gets them with [the update that takes the edit](edits-in-the-log.md). |
 | The joiner of a lone member replays up to the step of that member's seal. | It was built. It delayed the first publication, and a later seal shows that the member's own check has passed. |
 | One block for both uses | Merging an adapter and taking it out leaves rounding errors, which a lasting edit would have every worker make. `undo=True` puts the bytes back from a copy, so one worker may evaluate alone. |
 

@@ -8,6 +8,8 @@ import safetensors.torch
 import torch
 
 from swarmfill import ConfigError, NotReproducible, checkpoint
+from swarmfill.group.events import Behind
+from swarmfill.torch.schemes.local.sync_thread import HUNG_S
 from tests.torch.edits import Tuned, each_scheme, frozen_in
 from tests.torch.edits import folder as folder
 from tests.torch.schemes.streaming import wait_for
@@ -87,6 +89,28 @@ def test_no_file_from_before_an_edit_mends_what_that_wrote(
     else:
         with pytest.raises(ConfigError, match=r"0\.weight"):
             checkpoint.mend(files, tmp_path / "mended")
+
+
+@pytest.mark.parametrize("scheme", ["diloco", "streaming"])
+def test_the_group_waits_for_the_only_trainer_while_it_edits(configs, scheme):
+    tuned, asked = Tuned(scheme), [0.0]
+    with tuned.replica.found(configs[0]) as worker:
+        worker.core.controls.set_patience = asked.append
+        with worker.editing():
+            assert asked[-1] == HUNG_S
+        assert asked[-1] == 0
+
+
+def test_no_pull_undoes_an_edit_that_has_reached_nobody(configs, folder):
+    tuned = Tuned("streaming")
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, 4)
+        with pytest.raises(NotReproducible, match="a pull would undo it"), worker.editing():
+            tuned.frozen.mul_(3)
+            behind = Behind("the updates are no longer kept", worker.core.controls.run, ())
+            worker.core._engine.sidecar.post(behind)
+    (file,) = rescue_files(folder)
+    assert (frozen_in(file) == 3).all()
 
 
 def test_an_edit_that_no_holder_could_take_is_refused(configs):

@@ -35,7 +35,7 @@ from swarmfill.torch.schemes.local.averaged import Averaged
 from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
-from swarmfill.torch.schemes.local.sync_thread import SyncThread
+from swarmfill.torch.schemes.local.sync_thread import HUNG_S, SyncThread
 from swarmfill.torch.schemes.scaling import may_be_overflow
 from swarmfill.torch.state.keeping import values_kept
 from swarmfill.torch.state.restoring import OWN, values_of
@@ -295,6 +295,9 @@ class LocalTraining(Scheme, Generic[S]):
         # Seals keep other values from being served. Any other state is hashed whole in each step.
         is_hashed = not seals and not reachable.isdisjoint(map(id, self.state.tensors.values()))
         with contextlib.ExitStack() as stack:
+            if not undo:  # Or the group would drop this trainer, and a joiner would go on.
+                core.controls.set_patience(HUNG_S)
+                stack.callback(core.controls.set_patience, 0.0)
             if is_hashed or not undo:
                 stack.enter_context(self._sync_thread.held())
                 if not undo:  # The step that was under way may have ranked a joiner.

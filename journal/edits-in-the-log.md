@@ -1,0 +1,36 @@
+# An edit is in the log before any update follows it
+
+## The problem
+
+A streaming edit at step N showed in the roots of step N+1, and those were audited with update N+2. Until then nothing said that it had happened. An independent test, by a model, had the only trainer leave at each point of that window, beside three holders:
+
+| it left | what happened |
+| --- | --- |
+| At N or N+1 | The holders [went on without the edit](bugs/holders-go-on-without-an-edit.md), and replaced the checkpoint that had it. |
+| At N+2 | The holders had been outvoted, so they [gave their copies up](bugs/leaving-after-an-edit-loses-the-run.md), and nobody had the state. |
+
+An outvoted copy is also presumed to be right but for a bit, and replays updates while its parts are compared. That [ended standbys](bugs/unfreezing-ends-the-standbys.md) when the edit had changed the gradients' length.
+
+## The design
+
+- **The fact is logged.** The audit result that goes with update N+1 has `unedited`, under every scheme. A guarded state sends its old root twice, as its root and as `unedited`, since the log may hold that root already. It takes the new roots only with an update that is so marked, and that update counts as having written the edited parts. A step with an edit waits until it has an audit result.
+- **A copy that lacks the edit has fallen behind, and is not wrong.** It applies no marked update, takes no strike, and is set aside like any copy that has to pull. If the donors go, it comes back as step N, which can be saved or recovered from.
+- **Under a DiLoCo the block ends with a step of the group,** so a save after it is of a step that no copy without the edit can reach. The group waits for the trainer during the block, for up to ten minutes.
+- **The only PyTorch trainer leaves once an audit names a second holder.** It takes empty steps meanwhile, since only the leader hears the standbys' roots. A notice of preemption ends that wait, and so do ten minutes. Any last trainer that leaves sooner writes a rescue file, unless it has saved.
+
+This removed the seals' former roots, the rule's exception for guarded states, and the outdated copy's path through the audit's remedies.
+
+## Options that lost
+
+None of these was built.
+
+| option | what is wrong with it |
+| --- | --- |
+| The block returns only once a standby has the edit. | It would also survive a kill, but every edit would stop the training for a pull, and for the whole patience beside a hung standby. |
+| A new field in the update names the editors. | The audit result is in the same record, and had the field already. |
+| `Replica` takes a step at the end of the block too. | A worker that holds the edit already would not, and the loops would be one commit apart. |
+| The core takes empty steps as it closes. | Its `apply` and its step are the program's, which has just saved them. |
+
+## What remains
+
+A kill between the marked update and the first pull stops the run until an operator recovers it from step N, or restores the trainer's checkpoint. Under `Replica` and in the core, an edit that no commit has followed dies with a killed trainer, like a gradient. The same goes for plain DiLoCo in the moment when its round is closing, since a step would end that round without the trainer's work.
