@@ -1,6 +1,6 @@
 # A constant buffer that was assigned anew reached no joiner and no checkpoint
 
-Subject: Training. Rank 1. Fixed.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 

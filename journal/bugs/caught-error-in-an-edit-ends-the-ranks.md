@@ -1,6 +1,6 @@
 # An error in `editing` that every rank caught could end the worker
 
-Subject: Training. Rank 2. Fixed.
+Subject: Training. Rank 3. Fixed.
 
 **Found by** an independent test, by a model.
 

@@ -1,6 +1,6 @@
 # An edit was outvoted by workers that had sat its step out
 
-Subject: Connectors. Rank 1. Fixed.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by** an independent test, by a model.
 

@@ -1,6 +1,6 @@
 # A save after a declared edit did not replace a save of the same step
 
-Subject: Operators. Rank 2. Fixed.
+Subject: Operators. Rank 4. Fixed.
 
 **Found by** an independent test, by a model.
 

@@ -1,6 +1,6 @@
 # `editing(undo=True)` ended every `Replica` worker under FSDP2
 
-Subject: Training. Rank 2. Fixed.
+Subject: Training. Rank 3. Fixed.
 
 **Found by** an independent test, by a model.
 

@@ -1,6 +1,6 @@
 # An edit that changed the gradients' length ended the standbys
 
-Subject: States. Rank 2. Fixed.
+Subject: States. Rank 3. Fixed.
 
 **Found by** an independent test, by a model.
 
