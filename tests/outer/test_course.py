@@ -70,7 +70,7 @@ def test_by_samples_only_a_schedule_that_is_too_short_is_late():
 @pytest.mark.parametrize("total", [2000, 4000, 12_000])
 def test_a_schedule_that_was_made_for_another_length_is_stretched_to_the_runs(total):
     course = Course(40, 100, 10)
-    course.made_for = 4000
+    course.made_for, course.stretches = 4000, True
     places = [Place(7, samples, 0, 40, total) for samples in (0, total // 2, total)]
     assert list(map(course.scheduled, places)) == [0, 50, 99]
     assert not course.late_share(places[0])

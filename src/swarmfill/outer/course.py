@@ -39,7 +39,9 @@ class Course:
         self._reached = self._commits = 0
         self._warned_of = 0.0
         self.made_for: int | None = None
-        """The samples for which the schedule was made, if it is to be stretched to the run's."""
+        """The samples for which the schedule was first made, if it is fitted to the run's."""
+        self.stretches = False
+        """Whether that is done here, by other steps. Otherwise the caller makes it again."""
 
     def restart(self) -> None:
         """The group's state has been loaded, and may be an earlier one."""
@@ -56,7 +58,8 @@ class Course:
         samples = place.samples + place.unreported * place.samples_per_step
         if place.total is not None:
             samples = min(samples, place.total - 1)
-            samples = samples * (self.made_for or place.total) // place.total
+            if self.made_for and self.stretches:
+                samples = samples * self.made_for // place.total
         self._reached = max(self._reached, samples // self._planned)
         return self._reached
 

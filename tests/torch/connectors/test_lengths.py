@@ -5,11 +5,13 @@ import contextlib
 import functools
 import logging.handlers
 import math
+import shutil
 import signal
 import time
 from pathlib import Path
 
 import pytest
+from torch.optim.lr_scheduler import LinearLR
 
 from swarmfill import Sampler, Source
 from swarmfill.data.length import expected
@@ -17,7 +19,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.connectors import Swarm
 from tests.data.updates import restored, update
 from tests.torch.connectors.tools import BATCH, JOBS, TOOLS, HuggingFace, Labelled, Samples
-from tests.torch.nodes import KILLED, die, hear, tell
+from tests.torch.nodes import KILLED, hear, tell
 
 RATE = 5e-3
 
@@ -62,24 +64,53 @@ def test_epochs_are_the_default_for_each_source_and_the_rate_decays_with_all_of_
 
 
 @pytest.mark.parametrize(
-    "change", [{"wiki": None}, {"code": Source(80)}, {"wiki": None, "code": Source(16)}], ids=str
+    "change",
+    [{"wiki": None}, {"code": Source(80)}, {"web": None, "wiki": None, "code": Source(16)}],
+    ids=["dropped", "added", "replaced"],
 )
 def test_after_other_sources_the_rest_is_used_once_and_the_rate_decays_with_it(lab, change):
+    """The last has a new plan that is no longer than the warm-up."""
     sources = {"web": Source(120), "wiki": Source(120)}
     before, *_ = run(lab, "new", sources, 16 * BATCH, num_train_epochs=1)
     after, rates, warnings = run(lab, "", sources | change, num_train_epochs=1)
     for name, source in (sources | change).items():
         assert not source or each_sample(name, source.length) <= before + after
     assert (before & after).total() <= 2 * BATCH and not warnings  # Those had yet to sync.
-    assert rates == sorted(rates, reverse=True) and rates[0] > RATE / 5 and rates[-1] < RATE / 10
+    assert rates == sorted(rates, reverse=True) and 0 < rates[-1] < min(RATE / 10, rates[0])
 
 
 @pytest.mark.parametrize("tool", TOOLS)
-def test_sources_that_cannot_fill_the_steps_are_named_and_get_the_whole_schedule(lab, tool):
-    sources = {"web": Source(100, epochs=1), "wiki": Source(10, epochs=2)}
+def test_sources_that_cannot_fill_the_steps_are_named_and_get_a_schedule_for_theirs(lab, tool):
+    sources = {"web": Source(104, epochs=1), "wiki": Source(16, epochs=1)}
     _, rates, (warning,) = run(lab, "new", sources, tool=tool, steps=30)
     assert "ask for 30 steps, but the sources are used up after 15" in warning
-    assert 0 < rates[-1] < max(rates) / 8
+    Path("checkpoint").unlink()
+    shutil.rmtree("titan-out", ignore_errors=True)
+    assert run(lab, "new", sources, tool=tool, steps=15)[1:] == (rates, [])
+
+
+def with_a_line(config, is_given):
+    """A scheduler that is no `LambdaLR`, from the program or from its `create_scheduler`."""
+
+    def create_scheduler(num_training_steps):
+        line = LinearLR(trainer.optimizer, 1.0, 0.0, num_training_steps)
+        trainer.lr_scheduler = trainer.lr_scheduler or line
+
+    swarm = Swarm(1, "checkpoint", config=config, sources={"a": Source(4 * BATCH, epochs=1)})
+    trainer = (job := HuggingFace(swarm, 8, {"a": Labelled(4 * BATCH)})).trainer
+    if is_given:
+        trainer.lr_scheduler = LinearLR(trainer.create_optimizer(), 1.0, 0.0, 4)
+    else:
+        trainer.create_scheduler = create_scheduler
+    trainer.train()
+    return [each[3] / RATE for each in job.logs]
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+def test_another_scheduler_is_stretched_unless_the_program_has_chosen_its_length(lab, is_given):
+    Path("found").write_text("new")
+    (rates,) = lab.run(1, with_a_line, lab.config("a"), is_given)
+    assert rates == pytest.approx([1, 0.75, 0.5, 0.25])
 
 
 def test_a_source_with_no_end_needs_steps(lab):
@@ -145,22 +176,24 @@ def test_a_joiner_takes_the_runs_length_and_measures_its_speed_from_its_own_star
     assert all(rate == pytest.approx(RATE * (1 - epoch), abs=RATE / 4) for epoch, rate in rates)
 
 
-def skipping(config, dies):
-    """Notes how many samples count as used when it begins."""
+def skipping(config, end):
+    """Notes how many samples count as used at its first read, which is also its end."""
 
     def on_read(_):
-        if not (noted := Path(f"used {dies}")).exists():
+        if not (noted := Path(f"used before {end}")).exists():
             noted.write_text(str(swarm.worker.samples_used))
-        if dies:
-            die()
+            signal.raise_signal(signal.SIGKILL if end == "kill" else signal.SIGTERM)
 
     swarm = Swarm(1, "checkpoint", config=config, closed=True, skip_samples=40)
-    HuggingFace(swarm, -1, 240, on_read, num_train_epochs=1).trainer.train()
+    with pytest.raises(SystemExit):
+        HuggingFace(swarm, -1, 400, on_read, num_train_epochs=1).trainer.train()
 
 
 def test_a_closed_job_that_restores_by_itself_neither_repeats_a_skip_nor_forgets_it(lab):
-    run(lab, "new", {"data": Source(240)}, 2 * BATCH, num_train_epochs=1)
+    run(lab, "new", {"data": Source(400)}, 2 * BATCH, num_train_epochs=1)
     Path("found").touch()
-    assert lab.ends(lab.start(1, skipping, lab.config("a", "a"), True)) == [KILLED]
-    lab.run(1, skipping, lab.config("a", "a"), False)
-    assert int(Path("used True").read_text()) == int(Path("used False").read_text()) >= 40
+    ends = "kill", "a notice", "another notice"
+    results = [lab.ends(lab.start(1, skipping, lab.config("a", "a"), end)) for end in ends]
+    assert results == [[KILLED], [None], [None]]
+    first, second, third = (int(Path(f"used before {end}").read_text()) for end in ends)
+    assert 40 <= first == second and third <= second + BATCH

@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.connectors import Swarm
 from swarmfill.worker import orders
 from tests.ports import free_address
-from tests.torch.connectors.tools import Samples, Titan, as_torchrun_would, needs_titan
+from tests.torch.connectors.tools import HuggingFace, Samples, Titan, as_torchrun_would, needs_titan
 from tests.torch.nodes import hear, meet, tell
 
 
@@ -88,3 +89,23 @@ def refused(config):
 def test_every_rank_hears_why_rank_0_cannot_start(lab):
     Path("found").touch()
     lab.run(2, refused, lab.config("a"))
+
+
+def noticed_at_once(config, rank):
+    def notice(*_):
+        if dist.get_rank() == rank and not job.model.training:
+            signal.raise_signal(signal.SIGTERM)
+
+    swarm = Swarm(1, "checkpoint", config=config)
+    job = HuggingFace(swarm, 50, 400, evaluate_every=100, eval_on_start=True)
+    job.model.register_forward_pre_hook(notice)
+    with pytest.raises(SystemExit):
+        job.trainer.train()
+    return swarm.worker.step
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_notice_to_one_rank_in_the_first_evaluation_ends_all_with_a_checkpoint(lab, rank):
+    Path("found").write_text("new")
+    assert max(lab.run(2, noticed_at_once, lab.config("a"), rank)) <= 1
+    assert Path("checkpoint").exists()

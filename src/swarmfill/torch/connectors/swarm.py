@@ -4,13 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import math
 import os
 import signal
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -23,6 +22,7 @@ from swarmfill.data.sources import Source
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.outer.early_state import prepare
 from swarmfill.torch.connectors import first_rank
+from swarmfill.torch.connectors.planning import Fit, Plan, Remake
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
 from swarmfill.torch.state.names import peeled
@@ -32,22 +32,10 @@ log = logging.getLogger(__name__)
 
 _THE_TOOLS = ("sampler", "samples_per_step", "clip_norm", "scheduler", "scaler", "data_mesh")
 _THE_SAMPLERS = ("shuffle", "block", "fingerprint", "appended")
+_FIT_EVERY = 100
+"""Batches. The length is a forecast while a source has yet to lose its weight."""
 _LAST_WRITERS = 3
 """So many workers write the last checkpoint, since nobody stays to see whether one dies at it."""
-
-
-class Plan(NamedTuple):
-    """What the tool's own settings say of the data."""
-
-    sampler: Sampler
-    batch_size: int
-    """A whole worker's, with its ranks and its accumulation."""
-    samples: int
-    """Those of a run that has always had these settings. The tool's schedule is made for them."""
-    steps: int
-    """The same, in steps of all planned workers."""
-    epochs: float | None
-    """None if the run goes by steps."""
 
 
 class Swarm:
@@ -91,12 +79,12 @@ class Swarm:
         self._order, was_ordered = first_rank.answer(decide)
         self._skip_samples = skip_samples if was_ordered else 0
         """A closed job restores with nobody there to take the argument out."""
+        if skip_samples and self._order == "restore" and not was_ordered and self._leads:
+            log.warning("This restore skips no samples, since no file `found` has ordered it.")
         self._noticed = threading.Event()
         self._has_begun = False
         self._replica: StreamingDiLoCo
-        self._plan: Plan
-        self._length = 0
-        """The run's samples. They are not the plan's if its sources have changed, or end sooner."""
+        self.fit: Fit
         self.worker: Worker
         """From the start of the training."""
         self.writes = False
@@ -148,15 +136,16 @@ class Swarm:
                 "A source with epochs=math.inf is never used up, so no number of epochs ends this "
                 "run. Nothing was started. Set max_steps, or give that source a number of epochs."
             )
-        return Plan(sampler, batch_size, samples, math.ceil(samples / per_step), epochs)
+        return Plan(sampler, batch_size, per_step, samples, epochs)
 
     @contextlib.contextmanager
     def training(
         self,
         model: torch.nn.Module,
         optimizer: Any,
-        scheduler: Any,
+        schedulers: Sequence[Any],
         plan: Plan,
+        remake: Remake | None,
         step_all: Callable[[], object] | None = None,
         **options: Any,
     ) -> Iterator[Worker]:
@@ -167,11 +156,11 @@ class Swarm:
         """
         if self._has_begun:
             raise ConfigError("A Swarm trains once. Start the program again, or make another.")
-        self._has_begun, self._plan = True, plan
+        self._has_begun, self.fit = True, Fit(plan, schedulers, remake)
         options |= {"sampler": plan.sampler, **self._options}
-        options["samples_per_step"] = self.workers * plan.batch_size
-        self._replica = replica = StreamingDiLoCo(model, optimizer, scheduler, **options)
-        replica.serve_tool(plan.samples, step_all)
+        options["samples_per_step"] = plan.samples_per_step
+        self._replica = replica = StreamingDiLoCo(model, optimizer, schedulers, **options)
+        replica.serve_tool(plan.samples if remake else None, self.fit.stretches, step_all)
         ranks = replica.team.node.size if replica.team else 1
         if _has_ranks() and dist.get_world_size() != ranks:
             raise ConfigError(
@@ -198,22 +187,17 @@ class Swarm:
 
     def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
         """They end early after a SIGTERM."""
-        for batch in () if self._noticed.is_set() else self.worker.batches(dataset, **options):
+        batches = () if self._noticed.is_set() else self.worker.batches(dataset, **options)
+        for count, batch in enumerate(batches, 1):
             yield batch
             if self._noticed.is_set():
                 return
+            if count % _FIT_EVERY == 0:
+                self.fit.follow_run()
 
     def progress(self) -> tuple[float, int]:
-        """The epochs that the group has been through, and the samples that it has left.
-
-        The schedule also counts the group's samples that have yet to be reported.
-        """
-        plan, total = self._plan, self._length
-        scheduled = self._replica.scheduled_samples() * total // plan.samples
-        samples = max(self.worker.samples_used, scheduled)
-        if plan.epochs and self._sources:  # Each of those has epochs of its own.
-            return samples * plan.epochs / total, total - samples
-        return samples / plan.sampler.length, total - samples
+        """The epochs that the group has been through, and the samples that it has left."""
+        return self.fit.progress(self.worker.samples_used, self._replica.scheduled_samples())
 
     def save(self, writers: int = 1) -> None:
         """When the tool would write a checkpoint. So many workers of the lowest ranks do."""
@@ -235,6 +219,7 @@ class Swarm:
         controls = worker.core.controls if self._leads and self._saves else None
         try:
             with worker, _noting(self._noticed):
+                worker.ready()  # From a call on, the ranks run that handler at the same place.
                 if controls:
                     controls.save_after_notice(locate(self.checkpoint))
                 yield worker
@@ -251,24 +236,14 @@ class Swarm:
 
     def _compare_with_run(self, plan: Plan) -> None:
         """The plan's sampler now has the run's state, which is the same on every rank."""
-        state = plan.sampler.shown_state()
-        if (size := state["batch_size"]) != plan.batch_size:
+        if (size := plan.sampler.shown_state()["batch_size"]) != plan.batch_size:
             raise ConfigError(
                 f"This worker's batch has {plan.batch_size} samples, and the run's has {size}. "
                 "Nothing was trained. Make up the difference by accumulation."
             )
-        self._length = length.expected(state) or plan.samples
-        steps = math.ceil(self._length / (self.workers * size))
-        if self._leads and not plan.epochs and steps != plan.steps:
-            is_cut = self._length < (state["samples"] or math.inf)
-            log.warning(
-                "The trainer's settings ask for %d steps, but %s after %d. The learning rate's "
-                "schedule is fitted to those. To change the run's length, %srestore or hand over.",
-                plan.steps,
-                "the sources are used up" if is_cut else "the run was founded to end",
-                steps,
-                "give its sources more epochs, and " * is_cut,
-            )
+        self.fit.follow_run()
+        if self._leads:
+            self.fit.warn_of_other_steps()
 
     def _entered(self, replica: StreamingDiLoCo) -> Worker:
         if self._order == "join":

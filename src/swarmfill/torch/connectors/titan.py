@@ -93,9 +93,13 @@ class Trainer(torchtitan.trainer.Trainer):
         mesh = dims.get_optional_mesh("batch", include_singleton_axes=True)
         shape = self.gradient_accumulation_steps, config.training.local_batch_size
         size = math.prod(shape) * mesh.size()
+
+        def remake(steps: int) -> Any:
+            return config.lr_scheduler.build(optimizers=optimizers, training_steps=steps).schedulers
+
         seed = config.debug.seed or 0
         plan = self.swarm.plan(self._dataset, size, steps=config.training.steps, seed=seed)
-        parts = self.model_parts[0], optimizers.optimizers, schedulers.schedulers, plan
+        parts = self.model_parts[0], optimizers.optimizers, schedulers.schedulers, plan, remake
         collate = functools.partial(_collated, *shape, config.training.seq_len)
         options = {"clip_norm": config.training.max_norm, "data_mesh": mesh}
         with self.swarm.training(*parts, step_all=optimizers.step, **options):

@@ -20,7 +20,8 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.compat.versions import require_names
 from swarmfill.torch.connectors import train_loader
 from swarmfill.torch.connectors.overrides import replaced
-from swarmfill.torch.connectors.swarm import Plan, Swarm, next_step
+from swarmfill.torch.connectors.planning import Plan
+from swarmfill.torch.connectors.swarm import Swarm, next_step
 from swarmfill.torch.data.reading import Micro
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.state.emptied import mark_emptied
@@ -60,6 +61,7 @@ class Trainer(transformers.Trainer):
 
     control: Any
     optimizer: Any
+    lr_scheduler: Any
     _epoch: int
 
     def __init__(self, model: Any = None, *arguments: Any, swarm: Swarm, **options: Any) -> None:
@@ -89,9 +91,10 @@ class Trainer(transformers.Trainer):
         plan = self._plan(data)
         epochs = math.ceil(plan.epochs or plan.samples / plan.sampler.length)
         self._init_training_state(plan.steps, math.ceil(plan.steps / epochs), epochs, None, None)
+        remake = self._remade if self.lr_scheduler is None or self._created_lr_scheduler else None
         model, _ = self._prepare_for_training(plan.steps, loader, None)
         mark_emptied(model.modules() if self._is_blank else ())
-        parts = model, self.optimizer, self.lr_scheduler, plan
+        parts = model, self.optimizer, [self.lr_scheduler], plan, remake
         clip_norm = args.max_grad_norm if args.max_grad_norm > 0 else None
         model.zero_grad()
         with self.swarm.training(*parts, clip_norm=clip_norm) as worker:
@@ -130,6 +133,13 @@ class Trainer(transformers.Trainer):
             shuffle=data.shuffles,
         )
 
+    def _remade(self, steps: int) -> list[Any]:
+        self.state.compute_steps(self.args, steps)  # Its intervals may be shares of the run.
+        own, self.lr_scheduler = self.lr_scheduler, None
+        self.create_scheduler(num_training_steps=steps)
+        made, self.lr_scheduler = self.lr_scheduler, own
+        return [made]
+
     def _begin(self, step: int, plan: Plan, ignored_keys: list[str] | None) -> None:
         state = self.state
         state.global_step = self._initial_global_step = self._globalstep_last_logged = step
@@ -146,12 +156,12 @@ class Trainer(transformers.Trainer):
     def _step(self, model: Any, dealt: Sequence[Micro], plan: Plan) -> None:
         args, state, worker = self.args, self.state, self.swarm.worker
         microbatches, items = self._gathered(dealt)
-        weight = _labels_in(microbatches)
-        weight = sum(each.samples for each in dealt) if weight is None else weight
+        labels = _labels_in(microbatches)
         self._tell("on_step_begin")
         loss = self.accelerator.reduce(self._backward(model, microbatches, items), "mean")
         self._tell("on_pre_optimizer_step")
         self._rate = self._get_learning_rate()
+        weight = sum(each.samples for each in dealt) if labels is None else int(labels)
         worker.commit(loss, weight or NO_WEIGHT)
         self._tell("on_optimizer_step")
         model.zero_grad()
@@ -257,12 +267,12 @@ class Trainer(transformers.Trainer):
         return replaced(self, name, transformers.Trainer, Trainer)
 
 
-def _labels_in(microbatches: Sequence[Any]) -> int | None:
-    """None if some have no tensor of them."""
+def _labels_in(microbatches: Sequence[Any]) -> torch.Tensor | None:
+    """None if some have no tensor of them. The count stays on their device, which may be busy."""
     labels: list[Any] = [x.get("labels") if isinstance(x, Mapping) else None for x in microbatches]
     if not all(map(torch.is_tensor, labels)):
         return None
-    return int(sum(each.ne(_IGNORED_LABEL).sum() for each in labels))
+    return torch.stack([each.ne(_IGNORED_LABEL).sum() for each in labels]).sum()
 
 
 @contextlib.contextmanager

@@ -158,7 +158,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self._course = Course(self._samples_per_step, self._inner.recipes.end, inner_steps)
         self._length: int | None = None
-        """The run's samples, if the schedule is stretched to them."""
+        """The run's samples, if the schedule is fitted to them."""
         self._reported = 0, 0
         """The samples that the group has reported, and this trainer's batches among them."""
         self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
@@ -225,13 +225,15 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if team:
             team.attach(self, frozen.replicated.values())
 
-    def serve_tool(self, samples: int, step: Callable[[], object] | None) -> None:
+    def serve_tool(
+        self, samples: int | None, stretches: bool, step: Callable[[], object] | None
+    ) -> None:
         """For connectors, on every rank, before they enter the run.
 
-        The schedule was made for so many `samples`, and is stretched to end with the run's. `step`
-        steps all the optimizers, in the place of their own.
+        The first two are `Course.made_for` and `Course.stretches`. `step` steps all the
+        optimizers, in the place of their own.
         """
-        self._course.made_for = samples
+        self._course.made_for, self._course.stretches = samples, stretches
         self._inner.step_by(step)
 
     def _step_after(self, left: ancestry.Ancestor, step: int) -> int:
