@@ -1,4 +1,4 @@
-# A corrupt file in a data set that is read in order stops training for five minutes
+# Under `Replica`, a corrupt file that is read in order stops training for five minutes
 
 Subject: Training. Rank 3. Limit.
 
@@ -61,5 +61,11 @@ A program that knows a file to be ruined can already say so: it gives `None` for
 | 100 | 0 |
 | 1,000 | 0 |
 
-**Test.** `tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
+**Fixed under the DiLoCos.** There a batch that is passed over costs one worker one step, and the group none. So while other samples load, the worker puts the batch off with no blame, and its note gives the time.
+The batch comes back after 1,024 syncs, or at its source's epoch's end. If it fails five minutes or more after that time, it is blamed at once. Otherwise it is put off again, or at the epoch's end its worker waits for the rest of the five minutes.
+Keeping the time on each worker's own clock was the other option, but it would then vouch for samples that it had never seen fail. The time is the wall clock's, so a clock that is minutes ahead of another's shortens the wait by as much.
+Workers wait as before once 1,024 batches are put off, which bounds the state in a real outage, and when nothing of the source loads.
+
+**Tests.** `tests/torch/data/test_putting_off.py`,
+`tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
 and, as an expected failure, `tests/known/test_outages.py`.

@@ -39,6 +39,6 @@ The most spans in quarantine fell too: among 12 streaming workers from 1,403 to 
 
 **Cost.** Right after a spell, a sample that kills silently cost 17 and 18 workers in two runs, against 16 and 15. The state has one number more for each worker whose lease has ended once.
 
-**What is left.** The first five early deaths count, since a fatal batch looks the same. Three that all hit one batch of a short lease, or five of a long one, with hardly a death elsewhere, still convict it.
+**What is left.** The first five early deaths count, since a fatal batch looks the same. Three that all hit one batch of a short lease, or five of a long one, with hardly a death elsewhere, start [a trial](../trials.md) of it.
 
 **Tests.** `tests/data/test_short_lives.py`
