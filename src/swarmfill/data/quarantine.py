@@ -146,6 +146,8 @@ class Health:
         """How many batches each member has been through under leases that have ended."""
         self.early: int = saved.get("early", 0)
         """By how many the early deaths have lately outnumbered the others."""
+        self.verdicts: int = saved.get("verdicts", 0)
+        """How often a batch has failed so often that the fault was taken to be its own."""
         self._succeeded: dict[str, bool] = {}
         """Those that have had a batch used in this step, and whether it was their first."""
 

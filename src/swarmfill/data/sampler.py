@@ -269,6 +269,11 @@ class Sampler:
         state = self._shown().state
         return int(state["skipped"] + state["passed_over"])
 
+    @property
+    def verdicts(self) -> int:
+        """For adapters: a count that rises whenever a batch's failures are found to be its own."""
+        return int(self._shown().state["health"].get("verdicts", 0))
+
     def shown_state(self) -> dict[str, Any]:
         """For adapters: the state as the program sees it, which is the same on all of its ranks."""
         return dict(self._shown().state)

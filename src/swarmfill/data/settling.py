@@ -165,6 +165,7 @@ class Settlement:
         """A sample that a worker names has failed alone there, while others could be read."""
         pool, record = self._pool, batch.record
         samples = pool.order.samples(batch)
+        pool.health.verdicts += 1
         pairs = zip(samples, pool.order.shown(samples), strict=True)
         if named := [index for index, shown in pairs if shown in note.samples]:
             pool.skip(named, f"which failed on {' and '.join(record.workers)}")
