@@ -156,7 +156,7 @@ class LocalTraining(Scheme, Generic[S]):
         self._dropouts = Dropouts()
         self._step = 0
         self._share = 0, 1
-        self._retry_backoffs = self._skipped = 0
+        self._retry_backoffs = self._verdicts = 0
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
         self._leftover: stages.Leftover | None = None
@@ -423,7 +423,7 @@ class LocalTraining(Scheme, Generic[S]):
         inner, batch = self._inner, self._borrower.in_hand
         overflows, retried = (
             may_be_overflow(inner.scaler, loss),
-            bool(batch and batch.record.workers),
+            bool(batch and (batch.record.workers or batch.record.trial)),
         )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
         muted, began = stages.reached(self.sampler, batch, inner.params), time.monotonic()
@@ -438,9 +438,9 @@ class LocalTraining(Scheme, Generic[S]):
         if not used:
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
-        if self.sampler and self._skipped != (skipped := self.sampler.skipped):
+        if self.sampler and self._verdicts != (verdicts := self.sampler.verdicts):
             inner.undo_backoffs(self._retry_backoffs)
-            self._retry_backoffs, self._skipped = 0, skipped
+            self._retry_backoffs, self._verdicts = 0, verdicts
         self._borrower.step()
         return used
 
