@@ -187,6 +187,18 @@ def test_a_data_mesh_says_which_ranks_share_samples(lab):
     assert lab.run(4, declared, lab.config("a")) == [[0, 1], [0, 1], [2, 3], [2, 3]]
 
 
+def with_own_experts():
+    model, grid = Model(0), dist.init_device_mesh("cpu", (2, 1), mesh_dim_names=("own", "shared"))
+    fully_shard(model.experts, mesh=grid["shared"])
+    fully_shard(model, mesh=dist.init_device_mesh("cpu", (2,)))
+    with pytest.raises(UnsupportedValue, match=r"model\.experts\.weight.*its mesh lacks"):
+        StreamingDiLoCo(model, torch.optim.SGD(model.parameters()))
+
+
+def test_experts_that_each_rank_has_under_one_name_are_refused(lab):
+    lab.run(2, with_own_experts)
+
+
 def in_float8(config, seed):
     from torchao import float8
 

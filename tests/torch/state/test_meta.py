@@ -1,5 +1,6 @@
 """A joiner that never initialised its model still gets all that the model computes with."""
 
+import functools
 import mmap
 from pathlib import Path
 from unittest import mock
@@ -272,3 +273,33 @@ def test_an_inner_optimizer_whose_state_is_on_meta_is_refused():
 def test_a_restore_keeps_a_new_table_whose_values_are_all_equal():
     second = Run(plain, model=Rotary(theta=1.0)).restore(Run(plain).train(2), {"model": "program"})
     assert second.model.inv_freq.tolist() == [1, 1, 1]
+
+
+@pytest.mark.parametrize("build", [on_meta, emptied])
+def test_a_table_that_has_no_values_cannot_be_preferred(build):
+    saved, run = Run(plain).train(2), Run(plain, model=build())
+    with pytest.raises(ConfigError, match=r"'model\.inv_freq' is preferred.*no values"):
+        run.restore(saved, {"*inv_freq": "program"})
+    run.restore(saved, {"*inv_freq": "checkpoint", "*": "program"})
+    assert run.model.inv_freq.tolist() == saved.model.inv_freq.tolist()
+
+
+def with_scratch(model):
+    model.norm.register_buffer("scratch", torch.ones(2), persistent=False)
+    model.norm.to_empty(device="cpu")
+    model.norm.reset_parameters()
+    return model
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_a_buffer_that_to_empty_has_left_and_no_run_can_fill_is_refused(is_local, configs):
+    options = {"local_buffers": ["*scratch"] * is_local}
+    founder = Run(programs.by_hand)
+    run = Run(programs.by_hand, model=with_scratch(Rotary()), **options)
+    refused = functools.partial(pytest.raises, ConfigError, match=r"'model\.norm\.scratch'")
+    with refused():
+        run.restore(founder)
+    with founder.training.found(configs[0]), refused():
+        run.training.join(configs[1])
+    run.model.norm.scratch.zero_()
+    run.restore(founder)

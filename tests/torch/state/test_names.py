@@ -36,6 +36,7 @@ def build(layers, around):
     model = bare = nn.Sequential()
     for name in ("module", "last"):
         layer = nn.Linear(4, 4)
+        layer.register_buffer("mean", torch.rand(4))
         for wrap in layers:
             layer = wrap(layer)
         bare.add_module(name, layer)
@@ -49,13 +50,14 @@ def takes_the_synced_weights(config, layers, around):
     replica = StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=2)
     replica.found(config).close()
     synced = replica.synced()
-    assert list(synced) == list(build((), ())[0].state_dict())
+    names = list(build((), ())[0].state_dict())
+    assert sorted(synced) == sorted(names)
     for target in (model, bare):
         own = copy.deepcopy(target.state_dict())
-        for param in model.parameters():
-            nn.init.zeros_(param)
+        for each in (*model.parameters(), *model.buffers()):
+            nn.init.zeros_(each)
         assert not target.load_state_dict(synced, strict=False).unexpected_keys
-        assert list(map(whole, model.parameters())) == list(map(whole, synced.values()))
+        assert list(map(whole, model.state_dict().values())) == [whole(synced[n]) for n in names]
         target.load_state_dict(own)
 
 

@@ -19,7 +19,7 @@ from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.state.restoring import Preferences
 from swarmfill.torch.memory import HostViews, assign, on_host
 from swarmfill.torch.state.components import Component
-from swarmfill.torch.state.emptied import is_emptied
+from swarmfill.torch.state.emptied import is_emptied, unmark
 from swarmfill.torch.state.meta import Unset
 from swarmfill.torch.state.names import modules_of, plain
 from swarmfill.torch.state.tensors import is_dense
@@ -36,6 +36,7 @@ _DIFFERS = (
     "is a non-persistent buffer with other values than the saved run's. They may be a new setting, "
     "or else a random draw or unset memory"
 )
+_UNSET = "was built on the meta device or left by to_empty(), so it has no values"
 
 _Print = tuple[torch.dtype, torch.Size, bytes]
 
@@ -48,6 +49,7 @@ class FirstBuffers:
     ) -> None:
         self._roots, self.unset = roots, unset
         self.slots: dict[str, tuple[torch.nn.Module, str]] = {}
+        self._local: dict[str, tuple[torch.nn.Module, str]] = {}
         unmatched = set(local)
         for owner, root in roots.items():
             for prefix, module in modules_of(root):
@@ -60,6 +62,8 @@ class FirstBuffers:
                         self.slots[name] = module, key
                     elif buffer is not None and buffer in unset:
                         raise UnsupportedValue(name, "it is local, so it cannot be built on meta")
+                    else:
+                        self._local[name] = module, key
         if unmatched:
             raise ConfigError(f"local_buffers: no non-persistent buffer matches {min(unmatched)!r}")
         self._copies: dict[str, torch.Tensor] = {}
@@ -87,9 +91,9 @@ class FirstBuffers:
     def hand_out(self) -> None:
         """A reload brings the same copies again, and so leaves a cache that has grown alone."""
         for name, buffer in self.live().items():
-            if name in self._copies and (new := _print(self._copies[name])) != self._prints.get(
-                name
-            ):
+            if name not in self._copies:
+                continue
+            if (new := _print(self._copies[name])) != self._prints.get(name) or is_emptied(buffer):
                 self._prints[name] = new
                 self._give(name, buffer)
 
@@ -100,6 +104,11 @@ class FirstBuffers:
         a computation comes near to them, as a table of cosines on another processor does.
         """
         live = self.live()
+        for name in (n for n in self.lacking() if n in saved and prefer.winner(n) == "program"):
+            raise ConfigError(
+                f"Cannot restore: the program's {name!r} is preferred, but it {_UNSET}. Nothing "
+                "was loaded. Build it on a real device, or prefer the checkpoint's."
+            )
         names = [
             name
             for name, buffer in live.items()
@@ -135,8 +144,22 @@ class FirstBuffers:
         weights = {each.untyped_storage() for each in self._persistent()} if dense else set()
         return {n: each for n, each in dense.items() if each.untyped_storage() not in weights}
 
+    def lacking(self) -> list[str]:
+        """Those that have never been given values."""
+        return [name for name, buffer in self.live().items() if self._lacks_values(buffer)]
+
+    def require_values(self, coming: Collection[str] = ()) -> None:
+        """Before a worker enters a run. The `coming` ones are about to get that run's."""
+        local = {name: module._buffers.get(key) for name, (module, key) in self._local.items()}
+        names = [n for n, each in local.items() if each is not None and self._lacks_values(each)]
+        for name in (*names, *(name for name in self.lacking() if name not in coming)):
+            raise ConfigError(
+                f"The buffer {name!r} {_UNSET}, and no run or checkpoint can give it any. Nothing "
+                "has changed. Build it on a real device, or write its values first."
+            )
+
     def _lacks_values(self, buffer: torch.Tensor) -> bool:
-        return buffer in self.unset or is_emptied(buffer)
+        return bool(buffer.numel()) and (buffer in self.unset or is_emptied(buffer))
 
     def _persistent(self) -> Iterable[torch.Tensor]:
         for module in (each for root in self._roots.values() for each in root.modules()):
@@ -150,6 +173,7 @@ class FirstBuffers:
         if (buffer.shape, buffer.dtype) == (copy.shape, copy.dtype):
             with torch.inference_mode(buffer.is_inference()):
                 assign(buffer, copy)
+            unmark(buffer)
         elif buffer.numel() <= copy.numel() or self._lacks_values(buffer):
             setattr(*self.slots[name], copy.to(buffer.device, copy=True))
 
@@ -161,6 +185,7 @@ class BuffersComponent(Component):
         for name, buffer in self.target.live().items():
             if name not in theirs and buffer in self.target.unset:
                 raise LayoutMismatch(name, "built on the meta device", "missing")
+        self.target.require_values(coming=theirs)
 
 
 def _print(tensor: torch.Tensor) -> _Print:

@@ -19,6 +19,8 @@ from swarmfill.torch.state import tensors
 _MARK = "_swarmfill_emptied"
 """An attribute of the tensor, since `swap_tensors` refuses one that has a weak reference."""
 
+Slot = tuple[torch.nn.Module, str]
+
 _plain_to_empty = torch.nn.Module.to_empty
 
 
@@ -27,11 +29,29 @@ def is_emptied(buffer: torch.Tensor) -> bool:
     return _MARK in vars(buffer) and vars(buffer)[_MARK] == _mark_of(buffer)
 
 
-def mark_emptied(modules: Iterable[torch.nn.Module]) -> None:
-    for module in modules:
-        for key in module._non_persistent_buffers_set:
-            if (buffer := module._buffers.get(key)) is not None and tensors.is_dense(buffer):
-                vars(buffer)[_MARK] = _mark_of(buffer)
+def slots_of(modules: Iterable[torch.nn.Module]) -> list[Slot]:
+    """Where their non-persistent buffers are. A move to a device puts other tensors there."""
+    slots = ((module, key) for module in modules for key in module._non_persistent_buffers_set)
+    return [(module, key) for module, key in slots if module._buffers.get(key) is not None]
+
+
+def slots_on_meta(root: torch.nn.Module) -> list[Slot]:
+    """For whoever gives a model memory before the adapter sees it, and then calls `mark_emptied`."""
+    return [slot for slot in slots_of(root.modules()) if _buffer_in(slot).is_meta]
+
+
+def mark_emptied(slots: Iterable[Slot]) -> None:
+    for buffer in filter(tensors.is_dense, map(_buffer_in, slots)):
+        vars(buffer)[_MARK] = _mark_of(buffer)
+
+
+def unmark(buffer: torch.Tensor) -> None:
+    """Its values may be the very bytes that it had."""
+    vars(buffer).pop(_MARK, None)
+
+
+def _buffer_in(slot: Slot) -> Any:
+    return slot[0]._buffers[slot[1]]
 
 
 def _mark_of(buffer: torch.Tensor) -> tuple[int, str]:
@@ -43,7 +63,7 @@ def _mark_of(buffer: torch.Tensor) -> tuple[int, str]:
 @functools.wraps(_plain_to_empty)
 def _to_empty(self: torch.nn.Module, *, recurse: bool = True, **options: Any) -> torch.nn.Module:
     result = _plain_to_empty(self, recurse=recurse, **options)
-    mark_emptied(self.modules() if recurse else [self])
+    mark_emptied(slots_of(self.modules() if recurse else [self]))
     return result
 
 

@@ -42,7 +42,8 @@ def accept_plain_names(model: torch.nn.Module) -> None:
     for root in (*wrappers, bare):
         keys: dict[str, str] = {}
         for path, module in root.named_modules():
-            for key, _ in module._parameters.items():  # TorchScript's has no `__iter__`.
+            # TorchScript's tables have no `__iter__`.
+            for key, _ in (*module._parameters.items(), *module._buffers.items()):
                 own = plain(f"{path}.{key}" if path else key, (CHECKPOINTED,))
                 keys[names.get(id(module), "") + key] = own
         if moved := {name: key for name, key in keys.items() if name != key}:

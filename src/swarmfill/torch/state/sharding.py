@@ -23,6 +23,9 @@ from swarmfill.torch.state.regions import Region, Split, region
 from swarmfill.torch.state.tensors import OWN_BYTES, PLAIN
 from swarmfill.torch.state.wrapped import drop_caches, unwrapped
 
+_AVERAGED_BY_TRAINER = "_replicated_grad_hook_registered"
+"""Hugging Face's `Trainer` marks so the adapters whose gradients it averages over all ranks."""
+
 
 class Share(NamedTuple):
     """This rank loads one of so many pieces of each batch. Other ranks may load the same."""
@@ -103,12 +106,7 @@ def sharding_of(model: torch.nn.Module, data_mesh: Any = None) -> Sharding | Non
     params: dict[str, Any] = dict(model.named_parameters("model"))
     if not (meshes := [each.device_mesh for each in params.values() if is_sharded(each)]):
         return None
-    managed = {
-        id(each.sharded_param): each
-        for module in units
-        for group in _param_groups(module)
-        for each in group.fsdp_params
-    }
+    managed = {id(each.sharded_param): each for each in _records_in(units)}
     mesh = _widest(meshes)
     if data_mesh is None and managed:  # That of the experts is narrower than the others'.
         data_mesh = _widest(each.mesh_info.mesh for each in managed.values())
@@ -118,14 +116,38 @@ def sharding_of(model: torch.nn.Module, data_mesh: Any = None) -> Sharding | Non
     for name, param in sorted(params.items(), key=lambda item: not is_sharded(item[1])):
         if is_sharded(param):
             _require_placed(name, param, ranks)
-        if share.among > 1 and id(param) not in managed and not _divides_among(param, len(ranks)):
-            raise UnsupportedValue(
-                name,
-                "it is outside fully_shard, so its gradient differs by rank. Call fully_shard on "
-                "the whole model, and ignore no parameter",
-            )
+        if share.among > 1:
+            _require_reduced(name, param, id(param) in managed, _ranks_of(data_mesh), len(ranks))
     place = torch.device(mesh.device_type), share, _first_rank(mesh)
     return Sharding(model, mesh.get_all_groups(), *place, units, [*managed.values()])
+
+
+def _records_in(units: Iterable[Any]) -> Iterator[Any]:
+    """FSDP2's. It notices only in its first forward pass that a load has replaced a parameter."""
+    for group in (group for module in units for group in _param_groups(module)):
+        for each in group.fsdp_params:
+            held = getattr(each._module_info.module, each._module_info.param_name)
+            if held is not each.sharded_param and is_sharded(held):
+                each.reset_sharded_param()
+            yield each
+
+
+def _require_reduced(name: str, param: Any, is_managed: bool, data: set[int], ranks: int) -> None:
+    """Its gradient must take in the samples of all `data` ranks."""
+    if is_managed and not data <= _ranks_of(param.device_mesh):
+        raise UnsupportedValue(
+            name,
+            "its mesh lacks some of the ranks that have samples of their own, so those hold other "
+            "values under the same name. Make experts one DTensor that is sharded over those "
+            "ranks, or give fully_shard a mesh of them all",
+        )
+    is_averaged = getattr(param, _AVERAGED_BY_TRAINER, False)
+    if not (is_managed or is_averaged or _divides_among(param, ranks)):
+        raise UnsupportedValue(
+            name,
+            "it is outside fully_shard, so its gradient differs by rank. Call fully_shard on "
+            "the whole model, and ignore no parameter",
+        )
 
 
 def _widest(meshes: Iterable[Any]) -> Any:
