@@ -10,6 +10,6 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** `commit` and the end of an `editing` block raise `NotReproducible`, if a name that had a replicated Parameter has another. They walk the model only after some module has registered a parameter or a child, so an ordinary step pays nothing. A Parameter that only moves to another name, as in pruning, passes.
 
-**What is left.** A write straight into a module's private `_parameters` calls no hook, and the program's own model under several ranks is not compared.
+**What is left.** A write straight into a module's private `_parameters` calls no hook.
 
 **Test.** `tests/torch/test_editing.py::test_one_that_stays_replaced_is_refused_since_the_group_keeps_the_old`

@@ -67,6 +67,36 @@ def test_ranks_follow_what_after_step_changes(lab, change, kind, listed):
             torch.testing.assert_close(each, alone)
 
 
+def replacing(config, scheme, kind, where):
+    def replace(*_):
+        job.bare.block["wide"].bias = nn.Parameter(job.bare.block["wide"].bias.detach().clone())
+
+    job = Job(scheme, kind, **{"after_step": replace} if where == "after_step" else {})
+    with job.replica.found(config) as worker:
+        job.step(worker)
+        if where == "load":
+            job.bare.load_state_dict(job.bare.state_dict(), assign=True)
+        elif where == "rank 1" and dist.get_rank():
+            replace()
+        with pytest.raises(swarmfill.errors.NotReproducible, match=r"'model\..*' was replaced"):
+            worker.commit()
+        with pytest.raises(swarmfill.WorkerClosed):
+            worker.commit()
+    return worker.step
+
+
+@pytest.mark.parametrize(
+    ("scheme", "kind", "where"),
+    [
+        ("streaming", "fsdp", "load"),
+        ("replica", "ddp", "rank 1"),
+        ("replica", "fsdp", "after_step"),
+    ],
+)
+def test_a_replaced_parameter_ends_the_worker_as_it_does_one_process(lab, scheme, kind, where):
+    assert lab.run(2, replacing, lab.config("a"), scheme, kind, where) == [1, 1]
+
+
 def refusals():
     model = DistributedDataParallel(nn.Linear(3, 3))
     with pytest.raises(ConfigError, match="ZeroRedundancyOptimizer"):

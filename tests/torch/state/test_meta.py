@@ -303,3 +303,16 @@ def test_a_buffer_that_to_empty_has_left_and_no_run_can_fill_is_refused(is_local
         run.training.join(configs[1])
     run.model.norm.scratch.zero_()
     run.restore(founder)
+
+
+def test_a_buffer_that_to_empty_has_left_cannot_found_a_run(configs):
+    with pytest.raises(ConfigError, match=r"'model\.norm\.scratch'"):
+        Run(plain, model=with_scratch(Rotary())).training.found(configs[0])
+
+
+@pytest.mark.parametrize("place", ["extra", "seeded"])
+def test_a_module_that_the_checkpoint_lacks_cannot_start_afresh_from_meta(place):
+    teacher = nn.Linear(2, 2, device="meta")
+    run = Run(programs.by_hand, **{place: {"teacher": teacher}})
+    with pytest.raises(ConfigError, match=r"teacher\.weight.*meta device"):
+        run.restore(Run(programs.by_hand))

@@ -13,6 +13,7 @@ from torch.optim import Optimizer
 
 from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.torch.compat.wrappers import layers
+from swarmfill.torch.data.reading import seeded
 from swarmfill.torch.member import Training
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.feed import Feed
@@ -123,11 +124,15 @@ class Team:
             self.wholes.take_over(optimizer)
 
     def after_step(self, hook: Callable[[int], object] | None) -> Callable[[int], None] | None:
-        """It runs on rank 0 alone, where it finds the whole parameters in the model."""
+        """It runs on rank 0 alone, where it finds the whole parameters in the model.
+
+        So it must not move that rank's generators on.
+        """
 
         def on_wholes(step: int) -> None:
             assert hook
-            with self.wholes.in_model():
+            devices = {local(each).device for each in self._sharding.model.parameters()}
+            with self.wholes.in_model(), seeded(step, devices):
                 hook(step)
             for optimizer in self._optimizers:
                 self.wholes.regroup(optimizer)

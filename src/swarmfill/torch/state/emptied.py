@@ -36,7 +36,7 @@ def slots_of(modules: Iterable[torch.nn.Module]) -> list[Slot]:
 
 
 def slots_on_meta(root: torch.nn.Module) -> list[Slot]:
-    """For whoever gives a model memory before the adapter sees it, and then calls `mark_emptied`."""
+    """Whoever gives them memory before the adapter sees them must call `mark_emptied`."""
     return [slot for slot in slots_of(root.modules()) if _buffer_in(slot).is_meta]
 
 

@@ -65,11 +65,15 @@ class Unset:
     def clear(self) -> None:
         self._tensors.clear()
 
+    def first_of(self, live: Iterable[torch.Tensor]) -> str | None:
+        """The name of one that still has no values."""
+        unset = (tensor for tensor in live if tensor in self and tensor.numel())
+        return next((self._tensors[id(tensor)][0] for tensor in unset), None)
+
     def require_none(self, live: Iterable[torch.Tensor]) -> None:
-        for tensor in live:
-            if tensor in self and tensor.numel():
-                raise ConfigError(
-                    f"Cannot found a run: {self._tensors[id(tensor)][0]!r} was built on the meta "
-                    "device, and has no values. Nothing was started. Build the founder's model on "
-                    "a real device, or restore a checkpoint."
-                )
+        if name := self.first_of(live):
+            raise ConfigError(
+                f"Cannot found a run: {name!r} was built on the meta device, and has no values. "
+                "Nothing was started. Build the founder's model on a real device, or restore a "
+                "checkpoint."
+            )

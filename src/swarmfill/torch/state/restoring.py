@@ -80,9 +80,10 @@ class Restore:
             if _phases(self._theirs.get(name)) == _phases(self._own.get(name))
         }
         self._dropped = (names | seeded) - self._kept
-        self._fresh = (self._components.keys() | own_seeded) - self._kept
+        self.fresh = (self._components.keys() | own_seeded) - self._kept
+        """The objects that keep what this program has built them with."""
         self._check()
-        lost_schedule = any(map(self._is_schedule, self._dropped - self._fresh))
+        lost_schedule = any(map(self._is_schedule, self._dropped - self.fresh))
         self._check_digests(digests)
         began = self._theirs[OWN].get("began") or tensors.pack(({}, b""))
         self._rewritten = settings.rewritten_objects(began)
@@ -118,7 +119,7 @@ class Restore:
         stream = {spec.name: (spec, content) for spec, content in pairs if spec.name not in dropped}
         fresh = {
             spec.name: (spec, memoryview(b""))  # It keeps the bytes that it has.
-            for name in self._fresh
+            for name in self.fresh
             for spec in specs_in(self._own.get(name))
             if spec.name not in stream
         }
@@ -163,11 +164,11 @@ class Restore:
         self._chosen.apply(self._changes)
 
     def _report(self) -> None:
-        for name in sorted(self._fresh - self._dropped - {buffers.NAME}):
+        for name in sorted(self.fresh - self._dropped - {buffers.NAME}):
             restoring.log_fresh(name)
-        for name in sorted(self._dropped - self._fresh - {buffers.NAME}):
+        for name in sorted(self._dropped - self.fresh - {buffers.NAME}):
             log.warning("This program has no %r, so the checkpoint's was not restored.", name)
-        for name in sorted({*self._replaceable, *self._converted, *(self._fresh & self._dropped)}):
+        for name in sorted({*self._replaceable, *self._converted, *(self.fresh & self._dropped)}):
             before, now = self.settings.get(name), self._own_settings.get(name)
             if before != now and before is not None and name != "probe":
                 restoring.log_replaced(name, before, now)
@@ -177,20 +178,20 @@ class Restore:
         strict = [
             name
             for name in self._own_settings
-            if name not in self._replaceable | self._fresh | self._kept
-            or (name in self._fresh and isinstance(self._components.get(name), OptimizerComponent))
+            if name not in self._replaceable | self.fresh | self._kept
+            or (name in self.fresh and isinstance(self._components.get(name), OptimizerComponent))
         ]
         strict += [name for name in self.settings if name.startswith("model.")]
         strict += [name for name in self._dropped if is_optimizer(self._theirs.get(name))]
         lost, gained = (
-            sorted(filter(self._is_own_object, each)) for each in (self._dropped, self._fresh)
+            sorted(filter(self._is_own_object, each)) for each in (self._dropped, self.fresh)
         )
         require_settings(self._own_settings, self.settings, strict + (lost if gained else []))
 
     def _is_own_object(self, name: str) -> bool:
         """Whether the program named it. A scheduler or a scaler may also be of another kind."""
         if name in ("sampler", "ema"):
-            return name in self._dropped & self._fresh
+            return name in self._dropped & self.fresh
         return name.rstrip("0123456789") not in ("scheduler", "scaler", buffers.NAME)
 
     def _is_schedule(self, name: str) -> bool:
@@ -236,7 +237,7 @@ class Restore:
         }
         seeded = {**theirs, "objects": objects}
         seeded.pop("reads", None)  # The data may have been mended since, or be filtered now.
-        if "placement" in theirs and (self._fresh | self._dropped) - {buffers.NAME}:
+        if "placement" in theirs and (self.fresh | self._dropped) - {buffers.NAME}:
             said, own = (Placement.decode(each["placement"]) for each in (theirs, ours))
             places = {name: said.places[name] for name in names if name in said.places}
             places |= {name: own.places[name] for name in fresh if name in own.places}

@@ -257,6 +257,12 @@ class TorchState:
             )
             changed = self.buffers.changed(plan.saved_buffers(), saved.prefer)
             rewritten = plan.rewritten()
+        for module in (self._modules[name] for name in sorted(plan.fresh & self._modules.keys())):
+            if blank := self._unset.first_of([*module.parameters(), *module.buffers()]):
+                raise ConfigError(
+                    f"Cannot restore: {blank!r} was built on the meta device, and the checkpoint "
+                    "has no values for it. Nothing was loaded. Build it on a real device."
+                )
 
         def resume() -> None:
             plan.require_loaded(rewritten, self.survey()[0])
@@ -333,6 +339,7 @@ class TorchState:
         modules = self._modules.values()
         self._unset.require_none(t for m in modules for t in (*m.parameters(), *m.buffers()))
         self._unset.require_none(self.survey()[0].tensors.values())
+        self.buffers.require_values()
 
     def complete(self) -> None:
         """Every part is at one step. Runs `after_load`, if any has arrived since it last ran."""
