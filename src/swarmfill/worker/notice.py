@@ -14,7 +14,6 @@ import threading
 import time
 from collections.abc import Callable
 from types import FrameType
-from typing import Any
 
 from swarmfill import shortage
 from swarmfill.errors import SwarmfillError
@@ -155,11 +154,6 @@ class Notice:
     def _let_go(self) -> None:
         self.tell_others()
         _signal_main_thread()
-
-
-def set_handler(own: Callable[[int, FrameType | None], object]) -> Any:
-    """As `signal.signal` for SIGTERM, but an open worker need not `listen` first."""
-    return signal.signal(signal.SIGTERM, _Handler(own) if _open else own)
 
 
 def has_come() -> bool:

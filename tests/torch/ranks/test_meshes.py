@@ -172,6 +172,23 @@ def test_a_model_under_tensor_parallelism_alone_joins_from_meta(lab):
     assert lab.run(2, joined_from, lab.config("b", "a"), None) == lab.results(founder)
 
 
+def with_a_table_from_meta(config):
+    with torch.device("meta"):
+        model = Model(0)
+    optimizer = torch.optim.SGD(spread(model, "spmd").parameters())
+    replica = StreamingDiLoCo(model, optimizer)
+    for each in model.state_dict().values():
+        each.fill_(0.1)
+    with pytest.raises(swarmfill.ConfigError, match=r"'model\.table' was built on the meta"):
+        replica.found(config)
+    model.table.zero_()
+    replica.found(config).close()
+
+
+def test_a_table_that_is_a_dtensor_needs_values_too(lab):
+    lab.run(2, with_a_table_from_meta, lab.config("a"))
+
+
 def declared(config):
     """As under context parallelism, FSDP2 spans four ranks, of which two share each sample."""
     grid = dist.init_device_mesh("cpu", (2, 2), mesh_dim_names=("data", "context"))

@@ -21,10 +21,12 @@ from swarmfill.data.sampler import Sampler
 from swarmfill.data.sources import Source
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.outer.early_state import prepare
+from swarmfill.state.restoring import Preferences
 from swarmfill.torch.connectors import first_rank
 from swarmfill.torch.connectors.planning import Fit, Plan, Remake
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
+from swarmfill.torch.state.building import without_weights
 from swarmfill.torch.state.names import peeled
 from swarmfill.worker import api, notice, orders
 
@@ -43,9 +45,9 @@ class Swarm:
 
     The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
     `how_to_start`. A founder waits until the run has `founders` members. With `sources`, the
-    trainer's data set is a dict of those. `skip_samples` is for a restore that `found` orders.
-    Without `saves`, it leaves all checkpoints to the holders. `options` are those of
-    `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
+    trainer's data set is a dict of those. `skip_samples` is for a restore that `found` orders,
+    and `prefer` for any. Without `saves`, it leaves all checkpoints to the holders. `options` are
+    those of `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
     """
 
     def __init__(
@@ -58,6 +60,7 @@ class Swarm:
         saves: bool = True,
         sources: Mapping[str, Source | None] | None = None,
         skip_samples: int = 0,
+        prefer: Mapping[str, str] | None = None,
         config: Config | None = None,
         **options: Any,
     ) -> None:
@@ -66,10 +69,10 @@ class Swarm:
         self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
         self._founders, self._options = require_whole("founders", founders, 1), options
         self._sampling = {name: options.pop(name) for name in _THE_SAMPLERS if name in options}
-        self._sources, self._saves = sources, saves
+        self._sources, self._saves, self._prefer = sources, saves, prefer
+        Preferences(prefer)  # A mistake is refused now, and not at some later restore.
         self._config = config or Config.load()
         self._leads = not (dist.get_rank() if _has_ranks() else int(os.environ.get("RANK", 0)))
-        self._may_found = orders.FOUND.exists()
 
         def decide() -> tuple[orders.Order, bool]:
             order = orders.how_to_start(self._config, checkpoint, closed)
@@ -91,8 +94,8 @@ class Swarm:
         """Whether this is the one worker that writes the tool's own files, once it has trained."""
 
     def building(self) -> contextlib.AbstractContextManager[object]:
-        """A model that is made in this block is on `meta`, unless this worker is to found."""
-        return contextlib.nullcontext() if self._may_found else torch.device("meta")
+        """A model that is made in this block has its weights on `meta`, if this worker is to join."""
+        return without_weights() if self._order == "join" else contextlib.nullcontext()
 
     # For the connectors. Every rank makes the same calls.
 
@@ -250,7 +253,9 @@ class Swarm:
             return replica.join(self._config)
         step = 0
         if self._order == "restore":
-            step = api.restore(replica.state, self.checkpoint, skip_samples=self._skip_samples)
+            step = api.restore(
+                replica.state, self.checkpoint, prefer=self._prefer, skip_samples=self._skip_samples
+            )
         return replica.found(self._config, size=self._founders, step=step)
 
 

@@ -24,7 +24,7 @@ from swarmfill.torch.connectors.planning import Plan
 from swarmfill.torch.connectors.swarm import Swarm, next_step
 from swarmfill.torch.data.reading import Micro
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.state.emptied import mark_emptied
+from swarmfill.torch.state.emptied import mark_emptied, slots_on_meta
 from swarmfill.torch.state.meta import Unset
 
 log = logging.getLogger(__name__)
@@ -67,6 +67,7 @@ class Trainer(transformers.Trainer):
     def __init__(self, model: Any = None, *arguments: Any, swarm: Swarm, **options: Any) -> None:
         params = model.parameters() if isinstance(model, torch.nn.Module) else ()
         self.swarm, self._is_blank = swarm, any(each.is_meta for each in params)
+        self._blank_buffers = slots_on_meta(model) if self._is_blank else []
         if self._is_blank:  # Its zeros take no memory until they are written.
             Unset(torch.device("cpu")).adopt_module("model", model)
         super().__init__(model, *arguments, **options)
@@ -93,7 +94,7 @@ class Trainer(transformers.Trainer):
         self._init_training_state(plan.steps, math.ceil(plan.steps / epochs), epochs, None, None)
         remake = self._remade if self.lr_scheduler is None or self._created_lr_scheduler else None
         model, _ = self._prepare_for_training(plan.steps, loader, None)
-        mark_emptied(model.modules() if self._is_blank else ())
+        mark_emptied(self._blank_buffers)
         parts = model, self.optimizer, [self.lr_scheduler], plan, remake
         clip_norm = args.max_grad_norm if args.max_grad_norm > 0 else None
         model.zero_grad()

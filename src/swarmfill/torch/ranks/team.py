@@ -171,6 +171,11 @@ class Team:
     def reshard(self) -> None:
         self._sharding.reshard()
 
+    def replaced(self) -> str | None:
+        """The name of a Parameter that this rank's program has replaced."""
+        self.reshard()  # Until then FSDP2 has put others in the model.
+        return self.wholes.holdings.replaced()
+
     def give_gradients(self) -> None:
         stages = self._scaler._per_optimizer_states.values() if self._scaler else ()
         if any(stage["stage"] is not OptState.READY for stage in stages):

@@ -19,6 +19,8 @@ from torch.utils import _pytree as pytree
 from swarmfill.errors import ConfigError
 from swarmfill.torch.device.ring import ring_bytes
 from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
+from swarmfill.torch.state.emptied import mark_emptied, slots_on_meta
+from swarmfill.torch.state.holdings import Holdings
 from swarmfill.torch.state.meta import Unset
 from swarmfill.torch.state.names import modules_of
 from swarmfill.torch.state.sharding import (
@@ -121,7 +123,8 @@ class Wholes:
     def __init__(self, sharding: Sharding, node: Node) -> None:
         self._sharding, self._real, self._node = sharding, sharding.model, node
         blank = {name for name, p in _named(self._real).items() if local(p).is_meta}
-        if blank:
+        tables = [slot for slot in slots_on_meta(self._real) if is_sharded(getattr(*slot))]
+        if blank or tables:
             Unset(sharding.device).adopt(self._real.named_parameters("model"))  # The plain ones.
             homes = {
                 id(each.sharded_param): "cpu" if each.offload_to_cpu else sharding.device
@@ -134,6 +137,7 @@ class Wholes:
                     else t
                 )
             )
+        mark_emptied(tables)
         self._params = {name: self._pair(own) for name, own in _named(self._real).items()}
         self._blank = {name: self._params[name].own._version for name in blank}
         count = sum(each.own.numel() for each in self._params.values())
@@ -142,7 +146,7 @@ class Wholes:
         self.stepped_by_ranks: set[int] = set()
         """The ids of the program's parameters that a DiLoCo trains. It may freeze them at will."""
         self.model = _shadow(self._real, {id(p.own): p.whole for p in self._params.values()})
-        self._forms = self._forms_now()
+        self.holdings = Holdings(self._real)
         self._marks: list[int] = []
 
     def keep(self, wholes: Iterable[torch.Tensor]) -> None:
@@ -187,11 +191,10 @@ class Wholes:
                 optimizer.state[new[id(param)]] = state  # type: ignore[index]
 
     def require_unmoved(self) -> None:
-        now = self._forms_now()
-        for name in (name for name in now | self._forms if now.get(name) != self._forms.get(name)):
+        for name in self.holdings.moved():
             raise ConfigError(
-                f"'model.{name}' was replaced, or moved to another device or dtype, after the "
-                "model was handed over. Nothing has changed. Do that before making the optimizer."
+                f"{name!r} was replaced, or moved to another device or dtype, after the model was "
+                "handed over. Nothing has changed. Do that before making the optimizer."
             )
 
     def require_values(self) -> None:
@@ -304,8 +307,10 @@ class Wholes:
                     stack.enter_context(standing_for(own, whole))
                 yield
         finally:
-            for slot, own_slot in zip(slots, before, strict=True):
-                slot.update(own_slot)
+            # One that has been replaced stays, so that the next commit refuses it.
+            for slot, own_slot, shadow in zip(slots, before, shadows, strict=True):
+                lent = shadow._parameters
+                slot.update({k: p for k, p in own_slot.items() if slot.get(k) is lent.get(k)})
             for (own, whole), flag in zip(pairs, flags, strict=True):
                 if own.requires_grad != flag:
                     whole.requires_grad = own.requires_grad
@@ -335,9 +340,6 @@ class Wholes:
 
     def _mark(self) -> None:
         self._marks = [_mark_of(each.own) for each in self._kept]
-
-    def _forms_now(self) -> dict[str, object]:
-        return {n: (id(p), p.dtype, p.device.type) for n, p in _named(self._real).items()}
 
 
 def _named(model: torch.nn.Module) -> dict[str, torch.nn.Parameter]:

@@ -18,6 +18,7 @@ from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.data import datasets
 from swarmfill.torch.member import Standby, Used, Worker, require_sampler, require_weight
 from swarmfill.torch.ranks.team import Team
+from swarmfill.torch.state.holdings import was_replaced
 from swarmfill.torch.state.keeping import values_kept
 from swarmfill.updates.results import Commit, JoinReport, Statistics
 from swarmfill.worker import api, handled
@@ -136,7 +137,10 @@ class RankWorker(Worker):
         """The weights of ranks with different samples add up. With none, the worker weighs 1."""
         team = self._team
 
-        def lead(given: list[tuple[float | None, float | None]]) -> Commit:
+        def lead(said: list[tuple[float | None, float | None, str | None]]) -> Commit:
+            for replaced in filter(None, (name for *_, name in said)):
+                raise was_replaced(replaced)
+            given = [(each, weight) for each, weight, _ in said]
             weights = [1.0 if each is None else require_weight(each) for _, each in given]
             losses = [(each, w) for (each, _), w in zip(given, weights, strict=True)]
             known = [(each, w) for each, w in losses if each is not None]
@@ -150,7 +154,7 @@ class RankWorker(Worker):
             if not team.node.leads:
                 team.training.seeded.repair()
             given = [None if each is None else as_number(each) for each in (loss, weight)]
-            result: Commit = self._call("commit", lead, Commit, given)
+            result: Commit = self._call("commit", lead, Commit, [*given, team.replaced()])
         team.wholes.drop_gradients()
         team.feed.is_short = False
         return result

@@ -25,7 +25,7 @@ _plain_to_empty = torch.nn.Module.to_empty
 
 
 def is_emptied(buffer: torch.Tensor) -> bool:
-    """Whether `to_empty` made it, and nothing has written to it since."""
+    """Whether `to_empty` made it, and nothing has written to it since. Of a DTensor, the rows."""
     return _MARK in vars(buffer) and vars(buffer)[_MARK] == _mark_of(buffer)
 
 
@@ -41,8 +41,12 @@ def slots_on_meta(root: torch.nn.Module) -> list[Slot]:
 
 
 def mark_emptied(slots: Iterable[Slot]) -> None:
-    for buffer in filter(tensors.is_dense, map(_buffer_in, slots)):
-        vars(buffer)[_MARK] = _mark_of(buffer)
+    for buffer in map(_buffer_in, slots):
+        if tensors.is_dense(rows := getattr(buffer, "_local_tensor", buffer)):
+            if rows is not buffer:
+                # A write through a DTensor leaves the version of its rows, so the bytes must tell.
+                rows.untyped_storage().fill_(0xFF)
+            vars(rows)[_MARK] = _mark_of(rows)
 
 
 def unmark(buffer: torch.Tensor) -> None:

@@ -9,12 +9,12 @@ from fnmatch import fnmatchcase
 from typing import Any
 
 import torch
-from torch.nn.modules import module as hooks
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill.errors import ConfigError, NotReproducible, UnsupportedValue
 from swarmfill.state.layout import Tensor, require_same
 from swarmfill.torch.memory import assign
+from swarmfill.torch.state.holdings import Holdings, was_replaced
 from swarmfill.torch.state.meta import Unset
 from swarmfill.torch.state.names import modules_of, plain
 from swarmfill.torch.state.tensors import spec_of
@@ -29,9 +29,6 @@ class Weights:
 
     What is on the meta device gets memory on `device`. `local` is for `FirstBuffers`.
     """
-
-    _registrations = 0
-    """How often any module has been given a parameter or a child."""
 
     def __init__(
         self,
@@ -77,7 +74,7 @@ class Weights:
             raise ConfigError(f"constant_buffers: no buffer matches {min(unmatched)!r}")
         self._require_nothing_else(model)
         self._require_small_buffers()
-        self._checked_at, self._forms = self._registrations, self._parameter_forms()
+        self._holdings, self._checked_at = Holdings(model), Holdings.registrations
         self._constant_slots = self._find_constants()
 
     @property
@@ -87,9 +84,8 @@ class Weights:
 
     def require_unmoved(self) -> None:
         """Otherwise a join would fill, and the group would train, what the model has lost."""
-        now, self._constant_slots = self._parameter_forms(), self._find_constants()
-        moved = [name for name in now | self._forms if now.get(name) != self._forms.get(name)]
-        for name in (*moved, *self._reassigned()):
+        self._constant_slots = self._find_constants()
+        for name in (*self._holdings.moved(), *self._reassigned()):
             raise ConfigError(
                 f"{name!r} was replaced, or moved to another device or dtype, after the model was "
                 "handed over. Nothing has changed. Do that before making the optimizer."
@@ -97,8 +93,8 @@ class Weights:
 
     def require_unreplaced(self) -> None:
         """For a member. It walks the model only after some module has registered something."""
-        if self._checked_at != self._registrations:
-            self._walk()
+        if replaced := self._holdings.replaced():
+            raise was_replaced(replaced)
         for name in self._reassigned():
             raise NotReproducible(
                 f"The constant buffer {name!r} was replaced by another tensor, which the group "
@@ -108,8 +104,6 @@ class Weights:
 
     def adopt_constants(self) -> None:
         """Where the program may change the state, it may also assign to a constant buffer."""
-        if self._constants and self._checked_at != self._registrations:
-            self._constant_slots = self._find_constants()
         for name, new in self._reassigned().items():
             old, (module, key) = self._constants[name], self._constant_slots[name]
             if new is None or (new.shape, new.dtype) != (old.shape, old.dtype):
@@ -122,6 +116,8 @@ class Weights:
 
         A forward pass may leave a cast of one in its place. A mere copy gives way to the original.
         """
+        if self._checked_at != (count := Holdings.registrations):
+            self._checked_at, self._constant_slots = count, self._find_constants()
         found = {}
         for name, (module, key) in self._constant_slots.items():
             if (new := module._buffers.get(key)) is (old := self._constants[name]):
@@ -139,21 +135,6 @@ class Weights:
             for key in module._buffers
             if (name := f"model.{prefix}{key}") in self._constants
         }
-
-    def _walk(self) -> None:
-        count, self._constant_slots = self._registrations, self._find_constants()
-        for name, (now, *_) in self._parameter_forms().items():
-            if name in self._forms and self._forms[name][0] != now:
-                raise NotReproducible(
-                    f"{name!r} was replaced by another Parameter, which the group does not "
-                    "replicate, so this worker has left. Write into the old one, inside "
-                    "`with worker.editing():`, and do not load with `assign=True`."
-                )
-        self._checked_at = count
-
-    @classmethod
-    def note_registration(cls, *_: object) -> None:
-        cls._registrations += 1
 
     def copy_seeded(self) -> dict[str, Any]:
         return {
@@ -195,14 +176,6 @@ class Weights:
             else:
                 setattr(*self._buffers[name], loaded.to(buffer.device))
 
-    def _parameter_forms(self) -> dict[str, tuple[int, torch.dtype, torch.device]]:
-        return {
-            f"model.{prefix}{key}": (id(param), param.dtype, param.device)
-            for prefix, module in modules_of(self.model)
-            for key, param in module._parameters.items()
-            if param is not None
-        }
-
     def _live(self) -> dict[str, torch.Tensor]:
         """Looked up afresh, since a forward pass may put a new tensor in a buffer's place."""
         return {name: getattr(module, key) for name, (module, key) in self._buffers.items()}
@@ -231,11 +204,6 @@ class Weights:
             if id(value) not in known and not key.endswith("_extra_state"):
                 reason = "it is in the state dict, but is no parameter, buffer or extra state"
                 raise UnsupportedValue(f"model.{key}", reason)
-
-
-# They stay, since a change to PyTorch's tables of hooks fails any thread that is building a model.
-hooks.register_module_parameter_registration_hook(Weights.note_registration)
-hooks.register_module_module_registration_hook(Weights.note_registration)
 
 
 def reformed(name: str) -> NotReproducible:
