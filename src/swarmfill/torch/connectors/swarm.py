@@ -94,7 +94,7 @@ class Swarm:
         """Whether this is the one worker that writes the tool's own files, once it has trained."""
 
     def building(self) -> contextlib.AbstractContextManager[object]:
-        """A model that is made in this block has its weights on `meta`, if this worker is to join."""
+        """A model that a joiner makes in this block has its weights on `meta`."""
         return without_weights() if self._order == "join" else contextlib.nullcontext()
 
     # For the connectors. Every rank makes the same calls.
