@@ -9,9 +9,10 @@ Subject: Connectors. Rank 3. Fixed.
 **Cause.** A batch that is dealt again has no gradient in the parts that it has reached already. PyTorch's optimizers pass over such a parameter, and `DistMuon`
 refuses.
 
-**Fix.** That optimizer gets zeros there. Its momentum and its decay would still move those values, so they and their momentum are put back after the step. It
-is known by its name, since copying the state of every third party's optimizer could exhaust a device on which they work today.
+**Fix.** An optimizer that is not of a library known to pass over such a parameter gets zeros there. Its momentum and its decay would still move those values, so
+they and their state are put back after the step. A first fix knew only `DistMuon`, by its name, but a program's own optimizer failed alike. The known libraries are
+left as they were, since the copy could exhaust a device on which they work today.
 
-**Cost.** In such a step, a copy of those weights and their momentum on the device, when the activations have been freed.
+**Cost.** In such a step, a copy of those weights and their state on the device, when the activations have been freed.
 
-**Test.** `tests/torch/connectors/test_short_batches.py::test_muon_leaves_alone_the_parts_that_a_batch_has_reached_already`.
+**Test.** `tests/torch/connectors/test_short_batches.py::test_muon_leaves_alone_the_parts_that_a_batch_has_reached_already` and `tests/torch/schemes/test_kept_still.py`.

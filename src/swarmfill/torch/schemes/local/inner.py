@@ -24,8 +24,9 @@ from swarmfill.torch.member import named, require_clip_norm
 from swarmfill.torch.schemes.gradients import GradientWatch
 from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.local.copies import reference_digests, require_meanings
-from swarmfill.torch.schemes.local.known_optimizers import Meaning, needs_every_gradient
-from swarmfill.torch.schemes.local.live import kept_still, mute_gradients
+from swarmfill.torch.schemes.local.kept_still import kept_still
+from swarmfill.torch.schemes.local.known_optimizers import Meaning
+from swarmfill.torch.schemes.local.live import mute_gradients
 from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
 from swarmfill.torch.schemes.local.recipes import RecipeReader
 from swarmfill.torch.schemes.local.schedules import Schedules
@@ -344,13 +345,19 @@ class Inner:
         finally:
             self._stepping = False
 
-    def _muting(self, muted: Sequence[Sequence[int]]) -> contextlib.AbstractContextManager[None]:
-        mute_gradients(params := self.params.values(), muted)
-        for first, twin in self._twins:
-            mute_gradients((twin if each is first else each for each in params), muted)
-        insisting = filter(needs_every_gradient, self._optimizers)
-        states = {id(p): each.state[p] for each in insisting for p in stepping.params_of(each)}
-        return kept_still(params, muted, states)
+    @contextlib.contextmanager
+    def _muting(self, muted: Sequence[Sequence[int]]) -> Iterator[None]:
+        params = list(self.params.values())
+        gradients = {id(each): each.grad for each in (*params, *self.stepped.values())}
+        twins = (
+            [twin if each is first else each for each in params] for first, twin in self._twins
+        )
+        with contextlib.ExitStack() as stack:
+            for laid_out in (layouts := [params, *twins]):
+                mute_gradients(laid_out, muted)
+            for laid_out in layouts:
+                stack.enter_context(kept_still(self._optimizers, laid_out, muted, gradients))
+            yield
 
     def _params_held(self) -> list[torch.Tensor]:
         return [param for each in self._optimizers for param in stepping.params_of(each)]

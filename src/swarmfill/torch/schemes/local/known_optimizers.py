@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Mapping
 from typing import Literal
 
+from torch.optim import Optimizer
+
 from swarmfill.errors import UnsupportedValue
 
 Meaning = Literal["follow", "reference", "ignore"]
@@ -41,7 +43,11 @@ _KNOWN: Mapping[str, Mapping[str, Meaning]] = {
     "transformer_engine": _following("master_param"),
 }
 _UNDO_SYNCS = frozenset({"pytorch_optimizer.FTRL"})
-_NEED_EVERY_GRADIENT = frozenset({"torchtitan.DistMuon"})
+_PASS_OVER = frozenset(
+    {*(name.partition(".")[0] for name in _KNOWN), "swarmfill", "torchao", "transformers"}
+    | {"apex", "bitsandbytes", "deepspeed"}
+)
+"""Their optimizers leave a parameter alone that has no gradient."""
 
 
 def known_meanings(optimizer: object) -> dict[str, Meaning]:
@@ -55,10 +61,9 @@ def known_meanings(optimizer: object) -> dict[str, Meaning]:
     return meanings
 
 
-def needs_every_gradient(optimizer: object) -> bool:
-    """PyTorch's own pass over a parameter that has none."""
-    names = (f"{k.__module__.partition('.')[0]}.{k.__name__}" for k in type(optimizer).__mro__)
-    return not _NEED_EVERY_GRADIENT.isdisjoint(names)
+def passes_over(optimizer: Optimizer) -> bool:
+    """Whether it is known to take a step in which some parameters have no gradient."""
+    return str(type(optimizer).step.__module__).partition(".")[0] in _PASS_OVER
 
 
 def undoes_syncs(optimizer: object) -> UnsupportedValue:

@@ -6,8 +6,8 @@ import bisect
 import contextlib
 import itertools
 import random
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import torch
 
@@ -41,34 +41,6 @@ def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]
             if grad.is_sparse:
                 param.grad = rows.to_sparse(grad.sparse_dim())
         begins += param.numel()
-
-
-@contextlib.contextmanager
-def kept_still(
-    params: Iterable[torch.Tensor],
-    spans: Sequence[Sequence[int]],
-    states: Mapping[int, Mapping[str, Any]],
-) -> Iterator[None]:
-    """Spans a muted step, for an optimizer that can pass over no parameter. `states` are its own.
-
-    It gets zeros for gradients. Its momentum and its decay would still move those ranges, so they
-    are put back, in the weights and in their state.
-    """
-    kept, begins = list[tuple[torch.Tensor, slice, torch.Tensor]](), 0
-    for param in params:
-        for start, end in spans if id(param) in states else ():
-            if start < begins + param.numel() and begins < end:
-                if param.grad is None:
-                    param.grad = torch.zeros_like(param)
-                own = region_of(param).own(start - begins, end - begins)
-                for each in (param, *states[id(param)].values()):
-                    if torch.is_tensor(each) and each.shape == param.shape:
-                        kept.append((each, own, local(each).reshape(-1)[own].clone()))
-        begins += param.numel()
-    yield
-    for each, own, before in kept:
-        with _flat(local(each)) as values:
-            values[own] = before
 
 
 class _Piece(NamedTuple):
