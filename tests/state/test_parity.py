@@ -15,6 +15,7 @@ from swarmfill.state.tree import Tree
 def state():
     values = np.random.default_rng(0).random(1_100_003, np.float32)
     state = {"w": values, "t": np.ones((99, 3)).T, "rate": np.ones(1), "mask": np.zeros(999, bool)}
+    state |= {"table": np.arange(999), "count": np.array(6), "scale": np.array(0.3, np.float32)}
     parity.note_restored(Tree(state))
     return state
 
@@ -44,6 +45,20 @@ def test_a_slight_change_of_one_bit_passes_only_if_it_comes_again(state, tmp_pat
     found_after_restore(7)
 
 
+@pytest.mark.parametrize(
+    ("name", "byte", "bit"), [("table", 80, 0), ("table", 87, 6), ("mask", 7, 0), ("scale", 3, 6)]
+)
+def test_so_does_one_in_integers_a_mask_or_a_small_array(state, tmp_path, name, byte, bit):
+    memory = state[name].reshape(-1).view(np.uint8)
+    memory[byte] ^= 1 << bit
+    with pytest.raises(NotReproducible, match=f"one bit of '{name}', in byte {byte},"):
+        parity.require_unflipped(Tree(state), tmp_path)
+    memory[byte] ^= 1 << bit
+    parity.note_restored(Tree(state))
+    memory[byte] ^= 1 << bit
+    parity.require_unflipped(Tree(state), tmp_path)
+
+
 def test_another_state_is_not_compared_with_the_restored_one(state):
     (other := copy.deepcopy(state))["w"].view(np.uint32)[5] ^= 1 << 30
     parity.require_unflipped(Tree(other))
@@ -52,7 +67,8 @@ def test_another_state_is_not_compared_with_the_restored_one(state):
 def test_a_programs_changes_pass_and_hide_no_flip_elsewhere(state):
     state["t"] *= 0.5  # The same bit of an odd number of values.
     state["rate"] *= 0.5
-    state["mask"][7], state["w"][:10], state["new"] = True, 0, np.ones(999)
+    state["count"] += 1
+    state["mask"][7:9], state["w"][:10], state["new"] = True, 0, np.ones(999)
     state["w"].view(np.uint8)[-9] ^= 64
     with pytest.raises(NotReproducible, match="'w'"):
         parity.require_unflipped(Tree(state))

@@ -17,19 +17,43 @@ from swarmfill.worker.saving import handover
 from tests.ports import free_address
 from tests.torch import nodes
 from tests.torch.operators import hand_over
+from tests.torch.schemes.jobs import plain_outer
 from tests.torch.schemes.streaming import Trainer
 from tests.torch.support import Net
 
-LENGTH, WIDTH = 160, 1 << 18
+LENGTH, WIDTH, BLOCK = 160, 1 << 18, 64
+LEAST_MOVE = 0.008
+"""Half of one step, at half the outer rate, in a mean of three. No momentum prolongs a move."""
+PLAIN = {"outer": plain_outer}
 SCHEMES = {
     "replica": (Replica, {}, {}),
-    "diloco": (DiLoCo, {"inner_steps": 7}, {"inner_steps": 5}),
+    "diloco": (DiLoCo, {"inner_steps": 7, **PLAIN}, {"inner_steps": 5, **PLAIN}),
     "streaming": (
         StreamingDiLoCo,
-        {"inner_steps": 8},
-        {"inner_steps": 10, "parts": 5, "bits": 2, "outer_rate": 0.5},
+        {"inner_steps": 8, "outer_momentum": 0},
+        {"inner_steps": 10, "parts": 5, "bits": 2, "outer_rate": 0.5, "outer_momentum": 0},
     ),
 }
+
+
+def record_moves(replica, model, moves):
+    """By the group's step, which samples' weights it has moved, in each of the model's tensors."""
+    apply = replica.apply
+
+    def weights():
+        if isinstance(replica, StreamingDiLoCo):
+            whole = [part[0] for part in replica._synced.tensors.values()]
+        else:
+            whole = replica._vector.params if isinstance(replica, DiLoCo) else model
+        return torch.cat([*whole]).detach().view(4, -1, BLOCK)[:, :LENGTH].float().mean(2)
+
+    def recording(update):
+        before = weights()
+        apply(update)
+        if not update.partial:
+            moves[update.step] = before - weights() > LEAST_MOVE
+
+    replica.apply = recording
 
 
 @pytest.mark.parametrize("scheme", SCHEMES)
@@ -39,17 +63,19 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
     make, before, after = SCHEMES[scheme]
     addresses = configs[0].listen, free_address(), free_address()
     seen, stopped, resumed, under_way = [], [], [], threading.Event()
+    moves = {False: {}, True: {}}
 
     def live(index, config, options):
         model = torch.nn.ParameterList([torch.rand(WIDTH) for _ in range(4)])
         steps = options["inner_steps"] if make is DiLoCo else 1
         sampler = swarmfill.Sampler(LENGTH, 1, inner_steps=steps)
         replica = make(model, torch.optim.SGD(model.parameters(), 0.1), sampler=sampler, **options)
+        record_moves(replica, model, moves[options is after])
         with replica.join(config) if index else replica.found(config, size=3) as worker:
             if make is not DiLoCo and options is after:
                 resumed.append(worker.step)
             for batch in worker.batches(range(LENGTH)):
-                sum(each[batch].sum() for each in model).backward()
+                sum(each.view(-1, BLOCK)[batch].sum() for each in model).backward()
                 seen.extend(batch.tolist() if worker.commit().used else [])
                 stopped.extend([worker.step] if options is before else [])
                 if len(seen) > 30 and options is before:
@@ -83,8 +109,9 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
         reports = [*reports]
     caplog.handler.removeFilter(hear)
     assert {*seen} == {*range(LENGTH)} and reports.count(None) == 1
+    assert (sum(each for run in moves.values() for each in run.values()) == 1).all()
     if absent or "dropped" in caplog.text:
-        pytest.skip("A busy machine made a worker late, so its batches were rightly dealt again.")
+        return  # A busy machine made a worker late, so its batches were rightly dealt again.
     assert len(seen) == LENGTH
     assert make is DiLoCo or min(resumed) == max(stopped)
     assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))

@@ -33,7 +33,8 @@ _Slice = tuple[Tensor, int]
 
 _SLICE_BYTES, _ROW_BYTES, _THREADS = 4 << 20, 4096, 8
 _LEAST_BYTES = 256
-"""A program may well change just one bit of a smaller array, as when it halves a rate."""
+"""Programs often change one bit of a smaller array, as when they halve a rate or count a restart.
+So there a change that may be meant passes at once, and any other if it comes again."""
 _FLOATS = {"float64": (8, 52), "float32": (4, 23), "bfloat16": (2, 7), "float16": (2, 10)}
 """Each type's bytes, and the bits of its mantissa."""
 _EDITED_MANTISSA_BITS, _EDITED_EXPONENT_BITS = 12, 4
@@ -82,19 +83,21 @@ def require_unflipped(state: State, folder: Path | str | None = None, owner: str
         return
     refusals = []
     for (tensor, start), change in _over_slices(state.capture(), _one_bit_change).items():
-        if not change:
+        is_small = tensor.nbytes < _LEAST_BYTES
+        if not change or (is_small and change.may_be_meant):
             continue
+        may_repeat = is_small or change.may_be_meant
         what = f"one bit of {tensor.name!r}, in byte {start + change.byte:,}, has changed"
         key = xxh3_128(f"{owner} {what} {change.bit}".encode()).hexdigest()
         note = Path(folder or tempfile.gettempdir()) / f"swarmfill-edit-{key}"
-        if change.may_be_meant and _is_repeated(note):
+        if may_repeat and _is_repeated(note):
             log.warning("Since the restore, %s again, so the program must mean that.", what)
             continue
         refusals.append(
             f"Cannot found a run: {what} since the checkpoint was restored. Restore it again. If "
             "other bits change then, this machine's memory is faulty."
             + _AGAIN
-            * change.may_be_meant
+            * may_repeat
         )
     if refusals:
         raise NotReproducible(refusals[0])
@@ -114,7 +117,7 @@ def _is_repeated(note: Path) -> bool:
 def _may_be_meant(dtype: str, data: _Bytes, byte: int, bit: int) -> bool:
     """Whether an ordinary edit changes just this bit: a new sign, a halving, or 1 to 1.5 or inf."""
     if dtype not in _FLOATS:
-        return True
+        return dtype != "bool" or not bit
     size, mantissa = _FLOATS[dtype]
     first, place = byte - byte % size, byte % size * 8 + bit
     value = int.from_bytes(data[first : first + size].tobytes(), "little")
@@ -151,7 +154,6 @@ def _summary(data: _Bytes) -> _Summary:
 
 
 def _over_slices(capture: Capture, work: Callable[[_Slice, _Bytes], T]) -> dict[_Slice, T]:
-    """Only floats are looked at, since a count or a mask often changes by one bit."""
     tensors, store, turn = capture.describe().tensors, own_store(capture), threading.Lock()
     buffers = () if store else capture.buffers()
 
@@ -166,7 +168,6 @@ def _over_slices(capture: Capture, work: Callable[[_Slice, _Bytes], T]) -> dict[
     slices = [
         (place, start)
         for place, tensor in enumerate(tensors)
-        if "float" in tensor.dtype and tensor.nbytes >= _LEAST_BYTES
         for start in range(0, tensor.nbytes, _SLICE_BYTES)
     ]
     with shortage.Pool(_THREADS, "swarmfill-parity") as pool:

@@ -3,6 +3,7 @@
 import copy
 import math
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import torch
@@ -23,6 +24,7 @@ class Trainer:
         # in a swing a run ends. With this one it falls steadily, whenever the syncs come.
         options = {"inner_steps": 6, "outer_momentum": 0.5, **options}
         self.replica = StreamingDiLoCo(self.model, self.optimizer, self.scheduler, **options)
+        self.books = _record_last_books(self.replica)
 
     def step(self, worker, factor=1.0):
         loss = loss_of(self.model, worker.step, worker.rank) * factor
@@ -92,6 +94,24 @@ def wait_for(condition):
         time.sleep(0.01)
 
 
+def _books(replica):
+    return copy.deepcopy((replica._synced.state_dict(), replica.sampler.state_dict()))
+
+
+def _record_last_books(replica):
+    """By the group's step, from the data's end on."""
+    books, find = {}, weakref.ref(replica)
+
+    def recording(update):
+        type(own := find()).apply(own, update)
+        if own._dealer.is_done:
+            books[update.step] = _books(own)
+
+    if replica.sampler:
+        replica.apply = recording
+    return books
+
+
 def assert_equal_states(*trainers):
     """After the data's end, the group takes empty steps until all have left. Those change only the
     books, for example by striking out whoever has left, so the books are compared step by step."""
@@ -101,6 +121,9 @@ def assert_equal_states(*trainers):
     for replica, (tensors, values, data) in zip(replicas, states, strict=True):
         assert (tensors, data) == (states[0][0], states[0][2])
         assert books.setdefault(replica._core.step if have_finished else None, values) == values
+    if have_finished:
+        first = min(replicas, key=lambda each: each._core.step)
+        assert all(each.books[first._core.step] == _books(first) for each in trainers)
 
 
 def record_steps_of_syncs(monkeypatch):
