@@ -1,10 +1,12 @@
 """A bit flips at rest in a streaming worker's synced state, which lies on the device."""
 
+import itertools
 import threading
 
 import pytest
 
 from swarmfill import NotReproducible
+from swarmfill.torch.schemes.streaming.rule import Rule
 from tests.device.support import DEVICE
 from tests.outer.flipping import (
     LARGE,
@@ -53,3 +55,20 @@ def test_a_lone_worker_stops(configs, row):
         trainer.flip_soon(row)
         trainer.run(worker, 4 * PARTS)
     assert trainer.largest_scale < 0.06
+
+
+@pytest.mark.parametrize("number", [10, 11])
+def test_a_lone_workers_flip_inside_its_outer_step_is_undone(configs, monkeypatch, row, number):
+    def trained():
+        trainer = Trainer(Model(LARGE), outer_device=DEVICE, overlap=0)
+        together(configs, [trainer.replica], lambda _, worker: trainer.run(worker, 4 * PARTS))
+        return replicated(trainer.replica.state)[2]
+
+    def flipping(rule, *arguments):
+        apply(rule, *arguments)
+        if next(passes) == number:
+            arguments[row][:1] *= 2
+
+    sound, passes, apply = trained(), itertools.count(), Rule.apply
+    monkeypatch.setattr(Rule, "apply", flipping)
+    assert trained() == sound

@@ -138,6 +138,7 @@ def test_a_replay_that_cannot_gain_is_refused_with_the_numbers():
         world.step += 1
         world.head += 1
         world.news.append(stepped(world.head))
+        return effects.Applied()
 
     world.apply = slow_apply
     with pytest.raises(JoinRefused, match=r"does not gain.* ms .*partly loaded"):
@@ -153,6 +154,7 @@ def test_a_backlog_that_grows_while_a_pauses_updates_are_delivered_costs_only_a_
         for _ in range(2 * (life.pulls == 1)):
             world.head += 1
             world.news.append(stepped(world.head))
+        return effects.Applied()
 
     world.apply = apply
     world.run(life.join())
@@ -167,6 +169,7 @@ def test_a_replay_that_takes_nineteen_twentieths_of_a_step_gets_in():
         if world.step % 20 and not world.told(events.Admit) and world.head - world.step > 0:
             world.head += 1
             world.news.append(stepped(world.head))
+        return effects.Applied()
 
     world.apply = slow_apply
     world.run(life.join())
@@ -395,7 +398,7 @@ def test_a_repair_that_is_refused_offers_the_old_step_again():
 
     world.pull = lose_every_source_once
     assert world.run(commit(life, b"")).reloaded
-    assert world.told(events.Stranded) == [events.Stranded(RUN, 6)]
+    assert world.told(events.Stranded) == [events.Stranded(RUN, 6, is_untried=True)]
     assert offered == [6, 6] and world.kept is None
 
 

@@ -72,6 +72,7 @@ class World:
     def apply(self, effect):
         assert effect.stepped.step == self.step + 1
         self.step += 1
+        return effects.Applied()
 
     def hash(self, effect):
         return root(self.step)

@@ -5,6 +5,7 @@ It needs no model: all that `apply` reads is in the update or in the state that 
 
 from __future__ import annotations
 
+import functools
 import logging
 import math
 import threading
@@ -15,7 +16,8 @@ import numpy as np
 
 from swarmfill.data.lending import staying
 from swarmfill.errors import ProtocolError
-from swarmfill.outer import buffers, last_word, stillness
+from swarmfill.net.frames import allocate
+from swarmfill.outer import buffers, last_word, repeating, stillness
 from swarmfill.outer.counted import Counted
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
@@ -261,7 +263,12 @@ class OuterState:
         name, seals = self.names[part], self.seals
         fused = seals.takes(name)
         sound = fused or seals.check(name)
-        read, written = self._passes.step(self.arrays[part], step, own)
+        array, take = self.arrays[part], functools.partial(self._passes.step, step=step, own=own)
+        if seals.must_repeat(name):
+            spare = np.frombuffer(allocate(array.nbytes), array.dtype).reshape(array.shape)
+            read, written = repeating.confirmed(take, array, spare, np.copyto)
+        else:
+            read, written = take(array)
         sound = seals.check(name, read) if fused else sound
         seals.wrote(name, written)
         return sound

@@ -45,6 +45,12 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     """If only its plain values have changed at this step, the root that it had before."""
     unseen: bool = False
     """Its trainer has had no batch for this step or the last, so the program has missed a turn."""
+    on_trial: bool = False
+    """Since it `matched`, its `apply` has written a part on which it has never been compared."""
+
+    def is_untried(self, step: int, proven: bool = False) -> bool:
+        """Whether an `apply` that is not known to be the group's has run since the last match."""
+        return not (proven and self.compared) and self.matched < step and not self.idle
 
     @classmethod
     def of_copy(cls, step: int, donor: str = "") -> Lineage:

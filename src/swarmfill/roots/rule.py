@@ -6,7 +6,7 @@ The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journa
    that itself, and that state never wins. It votes with the root that it computed, and is repaired
    from any other holder of that root.
 2. Only a computed root votes. A copy adds nothing to its donor, and a worker whose `apply` has
-   never matched has no say against one whose has.
+   never matched has no say against one whose has. That holds for each part by itself.
 3. Two independent votes outvote one, since separate flips do not agree. Two roots with two
    independent votes each come from different programs, and the run's is that of its longest-serving
    proven member.
@@ -203,8 +203,10 @@ def _candidate(step: int, root: bytes, votes: Sequence[Claim]) -> _Candidate:
     rivals = [each for each in votes if each.root != root]
     direct = {each.name: _source(each, agreeing, rivals) for each in agreeing}
     sources = [(each, first_source(each.name, direct)) for each in agreeing]
-    own = (each.seniority for each in agreeing if not each.lineage.borrowed)
+    own = [each.seniority for each in agreeing if not each.lineage.borrowed]
     have_say = [pair for pair in sources if _has_say(step, pair[0])]
+    if _is_outranked(step, agreeing, rivals):
+        have_say, own = [], []
     return _Candidate(
         agreeing,
         _authors(sources),
@@ -225,6 +227,17 @@ def first_source(name: str, sources: Mapping[str, str]) -> str:
 def _has_say(step: int, claim: Claim) -> bool:
     """Whether no untried part of the worker's `apply` has run since its state was verified."""
     return claim.proven or claim.lineage.idle or claim.lineage.matched == step
+
+
+def _is_outranked(step: int, agreeing: Sequence[Claim], rivals: Sequence[Claim]) -> bool:
+    """Whether they have just written a part for the first time, and a rival has done so before."""
+
+    def is_tried(claim: Claim) -> bool:
+        has_pulled = claim.lineage.borrowed and claim.lineage.matched == step
+        return claim.proven and not (claim.lineage.on_trial or has_pulled)
+
+    on_trial = any(each.lineage.on_trial for each in agreeing)
+    return on_trial and any(map(is_tried, rivals)) and not any(map(is_tried, agreeing))
 
 
 def _authors(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:

@@ -49,6 +49,8 @@ class Seals:
     def __init__(self, fused: bool = False, own: Collection[str] | None = None) -> None:
         self.fused, self._own = fused, own
         self.is_lent = False
+        self.goes_unchecked: Callable[[int], bool] = lambda _: False
+        """During an update, whether no vote would find a flip in its result for that part group."""
         self.exposed: frozenset[int] = frozenset()
         """The part groups that the program can reach."""
         self._altered: set[int] = set()
@@ -74,6 +76,12 @@ class Seals:
         """Whether hashes of this tensor alone can be used. If not, `check` it before it changes."""
         with self._lock:
             return bool(self._source and self._roots and self._source.home(tensor)[1])
+
+    def must_repeat(self, tensor: str) -> bool:
+        """Whether the state must compute this tensor twice, since nobody else could correct it."""
+        with self._lock:
+            source = self._source
+            return bool(source and self._roots and self.goes_unchecked(source.home(tensor)[0]))
 
     def check(self, tensor: str, hashes: bytes | None = None, prefix: bool = False) -> bool:
         """Whether the tensor is as it was sealed. Without its blocks' `hashes`, it is read now.

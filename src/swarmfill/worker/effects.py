@@ -5,6 +5,7 @@ Where an effect has a result, its docstring says what is sent back to the life.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from swarmfill.group.events import Command, Stepped
@@ -138,13 +139,23 @@ class Checked:
 
 @dataclass(frozen=True)
 class Apply:
-    """Runs the user's `apply`, and returns whether it reported the update as skipped."""
+    """Runs the user's `apply`, and returns `Applied` or `Spoiled`."""
 
     stepped: Stepped
     scope: tuple[str, ...] | None = None
     """None for every part."""
     takes_edit: bool = False
     """The roots of a guarded state show its declared edit from this update on."""
+    goes_unchecked: Callable[[int], bool] = field(default=lambda _: False, compare=False)
+    """As `Seals` has it."""
+
+
+@dataclass(frozen=True)
+class Applied:
+    skipped: bool = False
+    """`apply` has reported that it stepped nothing."""
+    touched: frozenset[int] | None = None
+    """The part groups that it may have written, if the state declares that."""
 
 
 @dataclass(frozen=True)

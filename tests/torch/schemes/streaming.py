@@ -24,7 +24,7 @@ class Trainer:
         # in a swing a run ends. With this one it falls steadily, whenever the syncs come.
         options = {"inner_steps": 6, "outer_momentum": 0.5, **options}
         self.replica = StreamingDiLoCo(self.model, self.optimizer, self.scheduler, **options)
-        self.books = _record_last_books(self.replica)
+        self.books = record_last_books(self.replica)
 
     def step(self, worker, factor=1.0):
         loss = loss_of(self.model, worker.step, worker.rank) * factor
@@ -98,7 +98,7 @@ def _books(replica):
     return copy.deepcopy((replica._synced.state_dict(), replica.sampler.state_dict()))
 
 
-def _record_last_books(replica):
+def record_last_books(replica):
     """By the group's step, from the data's end on."""
     books, find = {}, weakref.ref(replica)
 

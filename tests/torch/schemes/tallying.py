@@ -5,7 +5,7 @@ import torch
 from swarmfill import Sampler
 from swarmfill.torch import StreamingDiLoCo
 from tests.torch.data.samples import LENGTH
-from tests.torch.schemes.streaming import shares_of
+from tests.torch.schemes.streaming import record_last_books, shares_of
 
 
 class Trainer:
@@ -21,6 +21,7 @@ class Trainer:
         self.optimizer = optimizer = torch.optim.SGD(self.model.parameters(), lr=1.0)
         options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32, **options}
         self.replica = StreamingDiLoCo(self.model, optimizer, sampler=self.sampler, **options)
+        self.books = record_last_books(self.replica)
         self.total, synced = torch.zeros(4, length), self.replica._synced
         apply = synced.apply
 

@@ -201,6 +201,7 @@ class Node:
             case events.RootReport():
                 context.proven, context.lineage = command.proven, command.lineage
                 context.root_report = self._with_new_roots(command)
+                context.is_untried = command.lineage.is_untried(command.step, command.proven)
                 context.disputes, context.seal = command.disputes, (command.step, command.root)
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
@@ -471,7 +472,7 @@ class Node:
             self._reset(())
             context.run = stranded.run
         context.stranded_at, context.disputes = stranded.step, stranded.disputes
-        context.seal = stranded.step, stranded.seal
+        context.seal, context.is_untried = (stranded.step, stranded.seal), stranded.is_untried
 
     def _caught_up_to(self, step: int) -> None:
         context = self.context

@@ -41,7 +41,7 @@ class Survivor(NamedTuple):
     seniority: float = math.inf
     """Its place among the proven members, with 0 for the longest-serving."""
     lineage: Lineage | None = None
-    """How it came by its state. A stranded worker cannot say, and earlier releases did not."""
+    """How it came by its state. None if it is not known, and nothing speaks against its `apply`."""
     held_back: bool = False
     """Its offers are out of line, so a run would not train while it is the only member."""
     is_suspect: bool = False
@@ -57,7 +57,7 @@ class Survivor(NamedTuple):
         """Its `apply` has never matched the group's, and has run since its copy last did."""
         if self.witness or not (self.held and self.lineage):
             return False
-        return self.lineage.matched < self.held[0] and not self.lineage.idle
+        return self.lineage.is_untried(self.held[0])
 
 
 class Origin(NamedTuple):

@@ -80,6 +80,8 @@ class Job:
     claim: Claim = ""
     """With one, an update touches at most one part, and the program says which. An `exact` claim is
     the library's own. Under a `wrong` one, some updates also write a part that it does not name."""
+    repeats: bool = False
+    """Like streaming's outer step, a guarded part's arithmetic can run twice."""
     usual_shards: int | None = None
     """What a donor's pool holds of a state with parts, which for a large one is a small share."""
     sliced: bool = False

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from swarmfill.lab.simulator.observed import Process
+from swarmfill.roots.seals import COMMON
 
 
 class Pedigree(NamedTuple):
@@ -22,6 +23,8 @@ class Pedigree(NamedTuple):
     copied: int
     """The step that it took on `donor`'s word alone, or -1."""
     donor: str
+    on_trial: bool = False
+    """It has just written a part on which it has never been compared."""
 
 
 @dataclass
@@ -31,6 +34,9 @@ class _Seen:
     proven: bool = False
     trained: bool = False
     """It has applied an update that has a gradient."""
+    written: set[int] = field(default_factory=set)
+    compared: set[int] = field(default_factory=lambda: {COMMON})
+    """The part groups that it has written since its load, and those of them that have matched."""
     roots: dict[tuple[bytes | None, int], bytes] = field(default_factory=dict)
     """The last that it gave the group, by run and step."""
 
@@ -46,10 +52,11 @@ class Pedigrees:
     def loaded(self, worker: Process, step: int) -> None:
         self._seen[worker] = _Seen(step)
 
-    def trained(self, worker: Process) -> None:
+    def trained(self, worker: Process, written: frozenset[int] | None) -> None:
         """The first such update runs code that no earlier match has tried."""
         if not (seen := self._seen[worker]).trained:
             seen.trained, seen.proven = True, False
+        seen.written |= written or set()
 
     def gave(self, worker: Process, step: int, root: bytes) -> None:
         self._seen[worker].roots = {(worker.life.run, step): root}
@@ -58,6 +65,7 @@ class Pedigrees:
         for seen in self._seen.values():
             if seen.roots.get((run, step)) == root:
                 seen.matched, seen.proven = step, seen.proven or seen.loaded < step
+                seen.compared |= seen.written
 
     @staticmethod
     def claimed(worker: Process) -> Pedigree:
@@ -69,4 +77,6 @@ class Pedigrees:
         one_word = said.donor in self._vouchers[worker.name] or not said.donor
         copied = min(said.since - 1, seen.loaded) if one_word else -1
         matched = max(seen.matched, said.matched)
-        return Pedigree(worker.name, seen.proven or worker.proven, matched, copied, said.donor)
+        on_trial = said.on_trial and not seen.written <= seen.compared
+        proven = seen.proven or worker.proven
+        return Pedigree(worker.name, proven, matched, copied, said.donor, on_trial)

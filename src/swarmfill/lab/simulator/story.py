@@ -68,7 +68,7 @@ def play(
     if seed % 2 == 0:
         job = _with_parts(job, chance)
         claim = random.Random(f"claim {seed}").choice(_CLAIMS) if job.separable else ""
-        job = dataclasses.replace(job, claim=claim)
+        job = dataclasses.replace(job, claim=claim, repeats=claim == "exact" and seed % 10 > 0)
     if kind == "crowd" and random.Random(f"swarm {seed}").random() < 0.3:
         kind = "swarm"
     if kind == "swarm" and chance.random() < 0.7:

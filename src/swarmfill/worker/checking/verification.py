@@ -10,6 +10,7 @@ from swarmfill.errors import NotReproducible
 from swarmfill.group.events import AuditResult, Dissent, Standing
 from swarmfill.roots import Lineage
 from swarmfill.worker.checking.self_check import SelfCheck
+from swarmfill.worker.checking.trials import Trials
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,7 @@ class VerificationStatus:
         self._name, self._check = name, check
         self.proven = False
         """This worker's own `apply` has given the same bytes as the group's."""
+        self.trials = Trials(name)
         self.confirmed = False
         """An audit has found this copy right. Its witnesses may have run another program."""
         self.idle_since: int | None = None
@@ -64,8 +66,8 @@ class VerificationStatus:
         donor = self._donor if self._since else ""
         compared = self.confirmed or not self._since
         idle = self.idle_since is not None and self._matched > self.idle_since
-        copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed, idle=idle)
-        return self._check.described(copied)
+        known = self._since, self._matched, donor, compared, not self.confirmed
+        return self._check.described(Lineage(*known, idle=idle, on_trial=self.trials.is_open))
 
     @property
     def is_sure(self) -> bool:
@@ -82,6 +84,7 @@ class VerificationStatus:
         """Records that a run starts from this state."""
         self.proven = self.confirmed = True
         self.disputes, self._since, self._matched = False, 0, step
+        self.trials.founded()
 
     def copied(self, step: int, witnesses: Sequence[str] = (), backed: bool = False) -> None:
         """Records that the state was pulled at `step`, and that `witnesses` confirmed its root.
@@ -90,6 +93,7 @@ class VerificationStatus:
         that other donors sent the bytes, which counts as a second confirmation.
         """
         self.disputes = self.confirmed = False
+        self.trials.loaded()
         self.idle_since = step if self._matched <= step else None
         self._lone, self._witnesses = len(witnesses) == 1 and not backed, {*witnesses}
         self._since, self._donor = step + 1, witnesses[0] if self._lone else ""
@@ -126,6 +130,7 @@ class VerificationStatus:
             self._since, self.confirmed = min(self._since, step), True
         if applied:
             self.strikes, self.proven = 0, True
+            self.trials.matched()
 
     @property
     def on_last_copy(self) -> bool:

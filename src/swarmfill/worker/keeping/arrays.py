@@ -150,8 +150,7 @@ class Arrays:
 
     # Writing them.
 
-    def apply(self, effect: effects.Apply, presses: Callable[[float], bool]) -> bool:
-        """Returns whether the update was skipped."""
+    def apply(self, effect: effects.Apply, presses: Callable[[float], bool]) -> effects.Applied:
         names, scope = self.parts.names if self.parts else (), effect.scope
         partial = scope is not None and len(scope) < len(names)
         self._end_own_reads()
@@ -159,6 +158,7 @@ class Arrays:
         touched = self._versioning.touched(self.state, update)
         if self.sealing:
             self.sealing.before_apply(touched)
+            self.sealing.seals.goes_unchecked = effect.goes_unchecked
             touched = None if touched is None else touched | self.sealing.seals.edited
             if effect.takes_edit:
                 self.sealing.seals.take_edit()
@@ -172,7 +172,7 @@ class Arrays:
                 raise
             self.keeper.applied(update.step)
         self._versioning.applied(update.step, touched)
-        return result is SKIPPED
+        return effects.Applied(result is SKIPPED, touched)
 
     def touched_by(self, stepped: events.Stepped) -> frozenset[str] | None:
         """The parts that an update writes, if the state declares that."""

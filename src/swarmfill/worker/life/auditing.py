@@ -56,7 +56,10 @@ class Auditing:
         lineage = life.verification.lineage
         disputes = life.verification.disputes or (lineage.changed and lineage.guarded)
         if copy := life.custody.offered:
-            life.custody.offered = copy._replace(disputes=disputes, edits=life.check.edits)
+            is_untried = lineage.is_untried(copy.step, life.verification.proven)
+            life.custody.offered = copy._replace(
+                disputes=disputes, edits=life.check.edits, is_untried=is_untried
+            )
 
     def _is_dear(self) -> Flow[bool]:
         """Whether a check of the state takes a noticeable time."""

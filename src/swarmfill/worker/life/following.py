@@ -197,17 +197,27 @@ class Following:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
         takes_edit, life.takes_edit = life.takes_edit, False
-        skipped = yield effects.Apply(stepped, scope, takes_edit)
-        if isinstance(skipped, effects.Spoiled):
-            raise Reload(skipped.reason)
+        trials, roots = life.verification.trials, life.check.parts
+        is_newest = life.is_verified and not (life.is_joining or life.backlog)
+
+        def goes_unchecked(part_group: int) -> bool:
+            return is_newest and trials.goes_unchecked(stepped, part_group)
+
+        applied = yield effects.Apply(stepped, scope, takes_edit, goes_unchecked)
+        if isinstance(applied, effects.Spoiled):
+            raise Reload(applied.reason)
         if stepped.contributors:
             life.verification.idle_since = None
-            life.trained_step = life.trained_step if skipped else stepped.step
+            life.trained_step = life.trained_step if applied.skipped else stepped.step
         if life.step == life.fate.step and not life.fate.outcome:
             life.fate.outcome = stepped
         life.step = stepped.step
         skips_check = yield from self._auditing.skips_check()
         yield from life.check.applied(seal=life.is_verified and not skips_check)
+        touched = (applied.touched or ()) if life.trained_step == life.step else ()
+        # Sealed parts show which of them the update has really written.
+        written = [n for n in touched if not roots or roots.get(n) != life.check.parts.get(n)]
+        trials.applied(stepped, written)
         life.omissions.name_others(stepped)
         if life.is_verified:
             yield from self._auditing.publish()

@@ -108,7 +108,8 @@ class Repairing:
         life = self._life
         if kept := (yield from life.custody.revert()):
             life.loaded, seal = None, b"" if life.check.parts else life.check.sealed_root
-            yield effects.Tell(events.Stranded(kept.run, kept.step, kept.disputes, seal))
+            known = kept.disputes, seal, kept.is_untried
+            yield effects.Tell(events.Stranded(kept.run, kept.step, *known))
             yield effects.Publish(kept.step)
             life.step = kept.step if kept.run == life.run else 0
         return kept is not None

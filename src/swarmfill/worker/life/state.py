@@ -253,3 +253,4 @@ class LifeState:
         self._former_runs.add(self.run)
         self.run, self.step = run, replayed.step if replayed else 0
         self.verification.proven &= bool(replayed)
+        self.verification.trials.forget_others()

@@ -17,6 +17,8 @@ class Copy(NamedTuple):
     """False while a copy from before a recovery replays the new run, and has yet to match it."""
     disputes: bool = False
     """It differs from a root in the log, or has changed though no program could do that."""
+    is_untried: bool = False
+    """As `Survivor` has it."""
     edits: int = 0
     """How many declared edits it has been through at this step."""
 

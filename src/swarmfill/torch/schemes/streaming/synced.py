@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from swarmfill import shortage
-from swarmfill.outer import stillness
+from swarmfill.outer import repeating, stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.offers import Copy, Offer
 from swarmfill.outer.outcome import Sync
@@ -22,6 +22,7 @@ from swarmfill.outer.state import OuterState
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.device.ring import Ring
+from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
 from swarmfill.torch.schemes.streaming.rule import Rule
@@ -308,10 +309,22 @@ class Synced(OuterState):
     def _step_on_device(self, part: int, step: Step, offer: Offer[torch.Tensor] | None) -> bool:
         name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
         total = outer.quantizer.rows_of(step.total, self.rows).to(self.device)
-        sound, (weights, momentum) = self.seals.check(name), self.tensors[name]
-        outer.apply(weights, momentum, total, step.weight, step.turn, list(step.still))
+        sound, whole = self.seals.check(name), self.tensors[name]
+
+        def take(each: torch.Tensor) -> None:
+            outer.apply(each[0], each[1], total, step.weight, step.turn, list(step.still))
+
+        def summed(each: torch.Tensor) -> list[int]:
+            take(each)
+            return Checksum([each]).numbers()
+
+        if self.seals.must_repeat(name):
+            spare = shortage.patiently(lambda: torch.empty_like(whole))
+            repeating.confirmed(summed, whole, spare, torch.Tensor.copy_)
+        else:
+            take(whole)
         self.seals.wrote(name)
         if offer and offer.base is not None:
-            rule.shift(weights, offer.base)
+            rule.shift(whole[0], offer.base)
         devices.finish(self._devices)
         return sound
