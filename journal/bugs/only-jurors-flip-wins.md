@@ -33,6 +33,8 @@ An earlier copy repairs it, and with none everybody stops before the first updat
 On a real worker that removed a bit that flipped in the third update. But the program's `apply` was called 13 times for 6 updates, and whatever it did outside the state was doubled. Programs log, count and save there, and `after_step` runs there.
 That is a wrong answer in every run's first steps, against a rare one, so it was not kept.
 
+**Streaming** now [repeats its outer step](streamings-outer-step-is-computed-once.md), which has no side effects. So this is left for a program's own `apply`, for `Replica` and plain `DiLoCo`, and for streaming's plain values.
+
 **Test.** `tests/lab/simulator/test_self_check.py::test_a_flip_inside_the_only_proven_members_apply_overwrites_no_newcomer`
 
 On real processes, the founder's two cases of `tests/faults/test_flaws.py::test_a_bit_that_flips_in_a_runs_first_steps_is_repaired` may fail, since its flip can land before its seal.

@@ -12,6 +12,8 @@ Subject: States. Rank 2. Fixed.
 
 **Cost.** An unattended `recover` stops if the newest state is held only by workers that are between their first update and their first audit. A holder that has matched once is taken as before.
 
-**What is left.** A stranded worker does not report those facts. An `apply` that has matched before, and differs only in the last steps, looks like [a flip inside `apply`](only-jurors-flip-wins.md).
+At first a worker that had begun a repair, or had put its old copy back, did not report those facts, and was taken unasked. The fact now stays with the copy. To doubt every such survivor, as was first proposed, would have stopped the unattended recovery of sound ones.
 
-**Test.** `tests/lab/simulator/test_contradicted_copies.py::test_a_standby_whose_apply_has_run_and_never_matched_starts_no_run_unasked`
+**What is left.** An `apply` that has matched before, and differs only in the last steps, looks like [a flip inside `apply`](only-jurors-flip-wins.md).
+
+**Test.** `tests/lab/simulator/test_contradicted_copies.py::test_a_standby_whose_apply_has_run_and_never_matched_starts_no_run_unasked`, and the one after it.

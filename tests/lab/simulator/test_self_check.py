@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 
+import msgspec
 import pytest
 
 from swarmfill.group.allreduce.round import Round
@@ -177,7 +178,11 @@ def agrees(*_):
 
 
 def everybody_is_proven(step, root, votes, candidate=rule._candidate):
-    return candidate(step, root, [each._replace(proven=True) for each in votes])
+    proven = (
+        each._replace(proven=True, lineage=msgspec.structs.replace(each.lineage, on_trial=False))
+        for each in votes
+    )
+    return candidate(step, root, [*proven])
 
 
 NEWCOMERS = two_newcomers_with_another_apply_join_a_lone_founder
