@@ -16,6 +16,7 @@ from swarmfill.lab.simulator.worker import Worker, _Sleep
 from swarmfill.outer.consignor import Consignor
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.schemes.streaming.pace import SyncPace
+from swarmfill.worker import effects
 
 STEP_S, OFFER_BYTES, _APPLY_S_PER_BYTE, _LOOK_S = 0.4, 2048, 0.04 / 36e6, 0.02
 _NOTE, _PARTS = struct.Struct("ddii"), 100
@@ -172,7 +173,7 @@ class Trainer(Worker):
         synced = world.ledger.syncs_at[self.step] - world.ledger.syncs_at[self.step - 1]
         apply_s = max(synced * world.sync_bytes * _APPLY_S_PER_BYTE, 0.001)
         self.lane.later(apply_s, self._applied, self.step, synced)
-        self._block(apply_s, None)
+        self._block(apply_s, effects.Applied())
 
     def _applied(self, step: int, synced: int) -> None:
         ledger, now = self._world.ledger, self._world.timeline.now
