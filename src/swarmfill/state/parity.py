@@ -95,9 +95,7 @@ def require_unflipped(state: State, folder: Path | str | None = None, owner: str
             continue
         refusals.append(
             f"Cannot found a run: {what} since the checkpoint was restored. Restore it again. If "
-            "other bits change then, this machine's memory is faulty."
-            + _AGAIN
-            * may_repeat
+            "other bits change then, this machine's memory is faulty." + _AGAIN * may_repeat
         )
     if refusals:
         raise NotReproducible(refusals[0])
