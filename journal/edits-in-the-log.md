@@ -34,3 +34,7 @@ None of these was built.
 ## What remains
 
 A kill between the marked update and the first pull stops the run until an operator recovers it from step N, or restores the trainer's checkpoint. Under `Replica` and in the core, an edit that no commit has followed dies with a killed trainer, like a gradient. The same goes for plain DiLoCo in the moment when its round is closing, since a step would end that round without the trainer's work.
+
+## A wrong first try
+
+The leaving trainer's empty steps first sat out like those of a worker with no batch. Under `Replica` with a sampler, each of them used up the batch that was due. They now put it back. No release had this.

@@ -1,12 +1,15 @@
 """A declared edit reaches the copies that cannot make it, whenever its trainer goes."""
 
 import contextlib
+import sys
 import threading
 
 import pytest
 import safetensors.torch
 import torch
+from torch import nn
 
+import swarmfill
 from swarmfill import ConfigError, NotReproducible, checkpoint
 from swarmfill.group.events import Behind
 from swarmfill.torch.schemes.local.sync_thread import HUNG_S
@@ -41,6 +44,18 @@ def test_the_last_trainer_leaves_once_a_standby_has_its_edit(configs, folder, sc
         last = worker.step
         worker.close()
         assert (spare.frozen == 3).all() and worker.step == last and not rescue_files(folder)
+
+
+def test_the_steps_in_which_it_waits_use_up_no_batch(configs):
+    tuned, spare = (Tuned("replica", sampler=swarmfill.Sampler(100_000, 1)) for _ in range(2))
+    with tuned.replica.found(configs[0]) as worker, following(spare, configs[1], tuned, worker):
+        with worker.editing():
+            tuned.frozen.mul_(3)
+        due, last = [*tuned.replica.sampler.batch(0, 1)], worker.step
+        with pytest.raises(SystemExit), worker:
+            sys.exit(0)
+        assert (spare.frozen == 3).all() and worker.step == last
+        assert [*tuned.replica.sampler.batch(0, 1)] == due
 
 
 def test_a_standby_applies_no_update_that_follows_an_edit_which_it_lacks(configs, tmp_path, folder):
@@ -99,6 +114,30 @@ def test_the_group_waits_for_the_only_trainer_while_it_edits(configs, scheme):
         with worker.editing():
             assert asked[-1] == HUNG_S
         assert asked[-1] == 0
+
+
+class Shifted(Tuned):
+    def _adapt(self, scheme, optimizer, **options):
+        nn.init.zeros_(self.model[1].bias).requires_grad_(False)
+        optimizer = torch.optim.SGD([self.model[1].weight], 0.01)
+        return super()._adapt(scheme, optimizer, averaged_parameters=["1.bias"], **options)
+
+
+@pytest.mark.parametrize("scheme", ["diloco", "streaming"])
+@pytest.mark.parametrize("steps", [4, 5])
+def test_an_edit_of_an_averaged_parameter_counts_at_once_and_only_once(
+    configs, tmp_path, scheme, steps
+):
+    tuned, restored = Shifted(scheme), Shifted(scheme)
+    with tuned.replica.found(configs[0]) as worker:
+        tuned.train(worker, steps)
+        with worker.editing():
+            tuned.model[1].bias.fill_(0.3)
+        swarmfill.restore(restored.replica.state, worker.save(tmp_path / "saved"))
+        assert restored.model[1].bias == 0.3
+        tuned.train(worker, 8)
+        swarmfill.restore(restored.replica.state, worker.save(tmp_path / "saved"))
+        assert restored.model[1].bias == 0.3 == tuned.model[1].bias
 
 
 def test_no_pull_undoes_an_edit_that_has_reached_nobody(configs, folder):

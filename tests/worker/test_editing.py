@@ -1,14 +1,17 @@
 """Arrays change only in `apply` or in a declared block, and plain values are free."""
 
 import contextlib
+import dataclasses
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import JoinRefused, NotReproducible, SwarmfillError, checkpoint
+from swarmfill.cli import main
 from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch import whole
@@ -155,11 +158,13 @@ def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags):
         assert isinstance(waiting.exception(), swarmfill.WorkerClosed)
 
 
-def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path, folder):
+@pytest.mark.parametrize("stable", [False, True])
+def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path, folder, stable):
     trainer, spare = programs
+    spare._config = dataclasses.replace(spare._config, stable=stable)
     with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
         waiting = in_background(standby.wait)
-        while standby.step < 5:
+        while standby.step < 5 or standby._engine.life.member != stable:
             train(worker, worker.step + 1)
         eventually(lambda: standby.step == worker.step)
         with spare.applying:
@@ -171,6 +176,9 @@ def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path,
         eventually(lambda: standby._engine.life.phase.name == "STANDBY_REPAIRING")
         eventually(lambda: standby._engine.keeper.is_savable)
         kept, (rescued,) = standby.save(tmp_path / "kept"), rescue_files(folder)
+        words = ["recover", "-y", "--credentials", spare._config.credentials, standby.address]
+        words += ["--from", "b"]
+        assert f"at step {edited_at}." in CliRunner().invoke(main, [*map(str, words)]).output
         standby.interrupt()
         waiting.exception()
     for path, step, teacher in (kept, edited_at, 1), (rescued, edited_at + 1, 3):

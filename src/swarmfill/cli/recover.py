@@ -72,7 +72,7 @@ def recover(config: Config, yes: bool, wanted: str | None, ends_handover: bool) 
     terms = ends_handover, descent, survivors[address].held
     request = wire.Recover(best.run, tuple(others.values()), *terms)
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
-    click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
+    click.echo(f"Run {now.run[:16]} starts from {now.name} at step {now.first_step}.")
     # Until they hear of it, those that find each other would go on with the old run.
     own = next(member.address for member in now.members if member.name == now.name)
     move = wire.Move(bytes.fromhex(best.run), own, bytes.fromhex(now.run), now.step)

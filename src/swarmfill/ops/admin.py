@@ -273,7 +273,8 @@ class Admin:
             self._group.reserve(now.name)
             if request.held:
                 self._group.examined(request.held)
-            log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
+            step = request.held[0] if request.held else now.step  # Its log may go further.
+            log.warning("Starting a new run from step %d, as %s asked", step, asker)
             self._group.recover(request.survivors, request.ends_handover, request.descent)
         if isinstance(request, wire.Move):
             self._group.move(request.former, request.address, request.run, request.step)

@@ -180,7 +180,7 @@ class Training(ABC):
 
     def take_empty_step(self, core: api.Worker) -> None:
         """A step of the group that trains on nothing, and is none of the program's."""
-        self.sit_out(core)
+        self.discard(core)
 
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         return core.save(path)
@@ -477,13 +477,13 @@ class Worker:
         with contextlib.ExitStack() as stack, self._exit:
             if batch and alone and not closed and self.core.ranked and self.core.size == 1:
                 self._say_last_word(batch, stack)
-            elif not (error or closed or self._gave_up or self._is_editing):
+            elif not (closed or isinstance(error, Exception | KeyboardInterrupt)):
                 self._pass_on_edit()
 
     def _pass_on_edit(self) -> None:
         """The last trainer stays until a standby has its edit, which only an audit can show."""
         controls, began = self.core.controls, time.monotonic()
-        if not controls.owes_edit:
+        if self._gave_up or self._is_editing or not controls.owes_edit:
             return
         log.info("This worker leaves once a standby has pulled its declared edit.")
         with contextlib.suppress(SwarmfillError):

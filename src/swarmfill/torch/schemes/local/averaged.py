@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bisect
+import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Iterator, Sequence
@@ -82,7 +83,7 @@ class Averaged:
         self._handed = b""
         self._base = np.zeros(0, np.float32)
         """The group's values as the model last got them."""
-        self._offered: dict[int, Values] = {}
+        self._offered: dict[int, tuple[slice, Values]] = {}
 
     def _matching(self, patterns: Sequence[str], argument: str) -> set[str]:
         return matching(self._slots, patterns, argument, "persistent buffer")
@@ -140,9 +141,26 @@ class Averaged:
             self._write(0, group.tobytes())
             self._base, self._offered = group.copy(), {}
 
+    @contextlib.contextmanager
+    def editing(self) -> Iterator[None]:
+        """What the only trainer writes to frozen Parameters meanwhile is the group's at once."""
+        before = self._read(ALL)
+        yield
+        after, group = self._read(ALL), self.group
+        edited = after.view(np.uint32) != before.view(np.uint32)
+        edited[: self.size - sum(map(torch.numel, self.frozen.live.values()))] = False
+        if group is None or not edited.any():
+            return
+        self.frozen.keep()
+        for window, offered in self._offered.values():  # Or their syncs would add the edit again.
+            np.copyto(offered, after[window], where=edited[window])
+        after[np.abs(after) > buffers.LARGEST] = np.nan
+        np.copyto(self._base, after, where=edited)
+        self._store(np.where(edited, after, group))
+
     def offer(self, window: slice = ALL, sync: int = 0) -> Values:
         """How far this worker has moved these values."""
-        self._offered[sync] = live = self._read(window)
+        self._offered[sync] = window, (live := self._read(window))
         base = self._rounded(window, self._base[window])
         with np.errstate(invalid="ignore", over="ignore"):
             moves: Values = np.nan_to_num(live - base, nan=0, posinf=0, neginf=0)
@@ -150,7 +168,7 @@ class Averaged:
 
     def merge(self, window: slice, sync: int) -> None:
         """Gives the model what that sync has made of these values."""
-        offered, group = self._offered.get(sync), self.group
+        (_, offered), group = self._offered.get(sync, (window, None)), self.group
         self._offered = {later: each for later, each in self._offered.items() if later > sync}
         if group is None or window.start == window.stop:
             return

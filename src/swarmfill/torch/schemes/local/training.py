@@ -315,7 +315,8 @@ class LocalTraining(Scheme, Generic[S]):
     @contextlib.contextmanager
     def _following_edit(self) -> Iterator[None]:
         try:
-            yield
+            with self._averaged.editing():
+                yield
             self.state.adopt_constants()
         finally:
             if not (names := self.state.reformed()):
