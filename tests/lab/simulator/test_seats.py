@@ -183,3 +183,16 @@ def test_a_leader_that_is_short_of_descriptors_hands_the_lead_to_one_that_is_not
         world.workers[name].sidecar.node.context.is_short = True
         take_steps(world, 2)
     assert view(world).proposer in leader.split() and len(view(world).voters) == 3
+
+
+@pytest.mark.parametrize("stable", [False, True])
+def test_joiners_vote_within_seconds_however_long_the_steps_take(stable):
+    take_steps(world := group("a", step_s=20.0), 2)
+    for number in range(1, 3 + stable):
+        world.join(Host(f"w{number}", stable=stable))
+    world.run_until(lambda: len(view(world).members) == 3 + stable, "they were not admitted")
+    world.timeline.run(5)
+    assert len(view(world).voters) == 3
+    world.kill("w0", silent=True)
+    take_steps(world, 2)
+    assert not world.checker.recoveries
