@@ -125,7 +125,18 @@ def test_the_first_outsider_stalls_no_sum_in_stripes_twice():
 
 
 def test_a_newcomer_that_only_its_own_lab_can_dial_costs_no_gradient():
-    assert_needs_its_rule(lambda: play(320601000), Knocker, "_newcomers", lambda self: [])
+    def story():
+        """The leader would gladly hand over, and only the newcomer seems able to lead."""
+        world = labs("AABBB")
+        step, earlier = view(world).step, {*world.workers}
+        world.join(Host("near", "a", nat="A"))
+        world.timeline.run(6)
+        world.workers["w0"].node.context.is_short = True
+        world.timeline.run(8)
+        assert all(earlier <= contributors(world, each) for each in range(step, view(world).step))
+
+    play(320601000)
+    assert_needs_its_rule(story, Knocker, "_newcomers", lambda self: [])
 
 
 def test_a_newcomer_behind_the_only_voters_nat_is_found_undialable():

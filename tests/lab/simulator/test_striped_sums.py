@@ -159,13 +159,14 @@ def test_with_every_stream_blocked_the_leader_steps_alone_and_all_get_the_update
     assert contributors(world, view(world).step) == EVERYBODY
 
 
-def test_a_departure_does_not_wait_for_an_update_in_flight():
-    world = striped(2 << 30)
+def test_a_departure_does_not_wait_for_a_long_update_in_flight():
+    world = striped(6 << 30)
     spare = world.workers["w5"]
     step = until_under_way(world, "w0")
     world.leave(spare.name)
+    asked_at = world.timeline.now
     run_briskly_until(world, lambda: spare.name not in view(world).members)
-    assert view(world).step < step
+    assert view(world).step < step and world.timeline.now < asked_at + 3.5
     take_steps(world, 1)
     world.timeline.run(0.1)  # Until a trainer has applied it.
     assert contributors(world, step) == EVERYBODY - {spare.name}
