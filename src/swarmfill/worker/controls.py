@@ -49,6 +49,10 @@ class Controls:
         return self._engine.life.run
 
     @property
+    def is_stalled(self) -> bool:
+        return bool(self._engine.life.stalled)
+
+    @property
     def mismatches(self) -> int:
         """How often this worker's state has been found wrong."""
         return self._engine.life.verification.mismatches

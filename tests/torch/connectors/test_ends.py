@@ -1,15 +1,21 @@
 """What is left when a run of two workers ends."""
 
+import os
+import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 
+import swarmfill
 from swarmfill.torch.connectors import Swarm
 from swarmfill.torch.export import export
 from swarmfill.torch.member import Worker
 from tests.torch.connectors.tools import BATCH, HuggingFace, llama, weights_of
 from tests.torch.nodes import KILLED, die, hear, tell
+from tests.worker.crashes import sidecar_pid
 
 STEPS = 16
 
@@ -90,3 +96,48 @@ def test_only_one_worker_writes_the_tools_files_although_another_ends_as_rank_0(
     while Path("found").exists():
         time.sleep(0.02)
     assert lab.run(1, late, lab.config("b", "a")) + lab.results(founder) == [False, True]
+
+
+def paused(config):
+    """The second worker's machine stops before its first batch."""
+
+    def batches(*arguments, **options):
+        if config.neighbors:
+            Path("sidecar").write_text(f"{sidecar_pid(swarm.worker.core)}")
+            for pid in sidecar_pid(swarm.worker.core), os.getpid():
+                os.kill(pid, signal.SIGSTOP)
+        else:
+            hear("sidecar")
+        yield from Swarm.batches(swarm, *arguments, **options)
+
+    swarm = Swarm(2, "checkpoint", config=config, founders=2, inner_steps=2)
+    swarm.batches = batches
+    HuggingFace(swarm, 4, 64).trainer.train()
+
+
+def test_a_worker_that_was_paused_while_the_others_finished_says_so(lab):
+    Path("found").write_text("new")
+    founder = lab.start(1, paused, lab.config("a"))
+    while Path("found").exists():
+        time.sleep(0.02)
+    sleeper = lab.start(1, paused, lab.config("b", "a"))
+    try:
+        lab.results(founder)
+    finally:
+        for pid in int(Path("sidecar").read_text()), sleeper[0][0]:
+            os.kill(pid, signal.SIGCONT)
+    [error] = lab.ends(sleeper)
+    assert isinstance(error, swarmfill.WorkerClosed) and "have finished the run" in str(error)
+
+
+@pytest.mark.parametrize(("workers", "status"), [(0, 2), (1, 1)])
+def test_a_wrong_setting_ends_the_program_with_the_status_that_stops_its_restarts(
+    tmp_path, workers, status
+):
+    """With a sound number of workers, it only lacks its credentials, which may yet come."""
+    program = f"from swarmfill.torch.connectors import Swarm; Swarm({workers}, 'checkpoint')"
+    env = os.environ | {"SWARMFILL_CREDENTIALS": "missing"}
+    ended = subprocess.run(
+        [sys.executable, "-c", program], cwd=tmp_path, env=env, capture_output=True, text=True
+    )
+    assert ended.returncode == status and "swarmfill.errors." in ended.stderr

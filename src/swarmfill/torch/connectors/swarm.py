@@ -22,7 +22,7 @@ from swarmfill.data.sources import Source
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.outer.early_state import prepare
 from swarmfill.state.restoring import Preferences
-from swarmfill.torch.connectors import first_rank
+from swarmfill.torch.connectors import endings, first_rank
 from swarmfill.torch.connectors.planning import Fit, Plan, Remake
 from swarmfill.torch.member import Worker
 from swarmfill.torch.schemes.streaming.scheme import StreamingDiLoCo
@@ -64,6 +64,7 @@ class Swarm:
         config: Config | None = None,
         **options: Any,
     ) -> None:
+        endings.exit_as_supervisors_expect()
         if taken := next(filter(options.__contains__, _THE_TOOLS), None):
             raise ConfigError(f"Leave out {taken}, which comes from the trainer's own settings.")
         self.workers, self.checkpoint = require_whole("workers", workers, 1), checkpoint
@@ -170,7 +171,10 @@ class Swarm:
                 "The model is not spread over all ranks of this worker. Nothing was started. Use "
                 "FSDP2 or DDP, and no pipeline stages."
             )
-        with self._living(replica) as self.worker:
+        with self._living(replica) as self.worker, contextlib.ExitStack() as stack:
+            if self._leads:
+                watched = self.worker.core, self.checkpoint, replica.finished
+                stack.enter_context(endings.once_finished(*watched))
             self._compare_with_run(plan)
             name, step, address = self.worker.name, self.worker.step, self.worker.address
             if self._leads:
