@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from time import monotonic
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from swarmfill.data.hands import trusting
 from swarmfill.data.leases import Lease
@@ -42,6 +42,10 @@ class Dealer:
     @property
     def is_done(self) -> bool:
         return self._sampler.done
+
+    @property
+    def state(self) -> dict[str, Any]:
+        return self._sampler.state
 
     def hand(self, name: str) -> Hand:
         lagging = [each for each, at in self._absent_at.items() if monotonic() - at > _LAG_S]

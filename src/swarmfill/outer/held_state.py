@@ -91,7 +91,7 @@ class HeldState:
         self.outer = OuterState(lengths, synced[0].dtype, int(self._terms["bits"]), dealer)
         # No program can write to a holder's frozen weights, so any change to them is damage too.
         own = {name for name in specs if self._part_of(name)}
-        self.seals = self.outer.seals = Seals(fused=True, own=own)
+        self.seals = self.outer.seals = Seals(True, own, self.outer.digest_of_values)
         arrays = dict(zip(self.outer.names, self.outer.arrays, strict=True))
         self.mapped = {
             name: arrays[name].data.cast("B") if name in arrays else _mapped(spec.nbytes)

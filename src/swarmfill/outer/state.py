@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+import xxhash
 
 from swarmfill.data.lending import staying
 from swarmfill.errors import ProtocolError
@@ -37,7 +38,7 @@ from swarmfill.outer.passes import (
 )
 from swarmfill.outer.screening import Memory, announce, ceiling
 from swarmfill.roots import Seals
-from swarmfill.state import premapping
+from swarmfill.state import codec, premapping
 from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
@@ -85,7 +86,7 @@ class OuterState:
         """Each part's pieces of the embeddings' rows for padding, in the founder's model."""
         self.lock = threading.RLock()
         """Held while a part changes."""
-        self.seals = Seals(fused=True, own=self.names)
+        self.seals = Seals(fused=True, own=self.names, own_values=self.digest_of_values)
         self._passes = Passes()
         self._spoiled: set[str] = set()
         self._last_notes: tuple[object, dict[str, Header]] = None, {}
@@ -160,6 +161,11 @@ class OuterState:
         rare = {"shift": self.shift, "stopped_at": self.stopped_at, "idle_steps": self.idle_steps}
         given = rare | {"counted": self.counted.stored()}
         return own | {name: value for name, value in given.items() if value} | self.buffers
+
+    def digest_of_values(self) -> bytes:
+        """Of the plain values that only `apply` and a load may change."""
+        dealt = self.dealer.state if self.dealer else None
+        return xxhash.xxh3_128_digest(codec.encode([self.state_dict(), dealt]))
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""

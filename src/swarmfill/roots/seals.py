@@ -44,13 +44,22 @@ class Seals:
     then free, and are only voted on. The other tensors, such as frozen weights, are exposed. While
     the state `is_lent`, the program may put other values in those and take them out again. So one
     that differs is only `altered`, until the program has committed with it: see `settle`.
+
+    `own_values` gives a digest of the plain values that no program can reach. They are sealed too,
+    while too few others could outvote a change.
     """
 
-    def __init__(self, fused: bool = False, own: Collection[str] | None = None) -> None:
-        self.fused, self._own = fused, own
+    def __init__(
+        self,
+        fused: bool = False,
+        own: Collection[str] | None = None,
+        own_values: Callable[[], bytes] = bytes,
+    ) -> None:
+        self.fused, self._own, self._own_values = fused, own, own_values
+        self._sealed_values: bytes | None = None
         self.is_lent = False
         self.goes_unchecked: Callable[[int], bool] = lambda _: False
-        """During an update, whether no vote would find a flip in its result for that part group."""
+        """Whether no vote would find a flip in the latest update's result for that part group."""
         self.exposed: frozenset[int] = frozenset()
         """The part groups that the program can reach."""
         self._altered: set[int] = set()
@@ -195,7 +204,7 @@ class Seals:
             self._unrepaired = self.damaged
             self._roots, self._hashes, self._checked_at = {}, {}, {}
             self._written, self._broken, self._void = {}, set(), set()
-            self._altered, self._edited = set(), set()
+            self._altered, self._edited, self._sealed_values = set(), set(), None
 
     def set_aside(self) -> Callable[[], None]:
         """Goes with a copy of the state. Gives what to call once that copy has been put back, since
@@ -203,13 +212,13 @@ class Seals:
         with self._lock:
             sealed = dict(self._roots), dict(self._hashes), dict(self._checked_at)
             broken, void, unrepaired = set(self._broken), set(self._void), self._unrepaired
-            edited = set(self._edited)
+            edited, values = set(self._edited), self._sealed_values
 
         def put_back() -> None:
             with self._lock:
                 self._roots, self._hashes, self._checked_at = sealed
                 self._written, self._broken, self._unrepaired = {}, broken, unrepaired
-                self._void, self._edited = void, edited
+                self._void, self._edited, self._sealed_values = void, edited, values
 
         return put_back
 
@@ -260,6 +269,7 @@ class Seals:
             for part_group, each in hashes.items():
                 self._roots[part_group], self._hashes[part_group] = source.root(each), each
                 self._checked_at[part_group] = source.now()
+            self._sealed_values = self._own_values() if self.goes_unchecked(COMMON) else None
             self._void |= self.broken & hashes.keys()
             self._unrepaired = False
 
@@ -272,6 +282,9 @@ class Seals:
             sealed = [n for n in wanted if n not in self._written and not self._is_free(n)]
             for part_group, hashes in self._source.scan(sealed).items():
                 self._compare(self._source, part_group, hashes)
+            values = self._sealed_values if COMMON in wanted else None
+            if values is not None and self._own_values() != values:
+                self._broken.add(COMMON)
             return self.unfit.isdisjoint(wanted)
 
     def attested_roots(self) -> dict[int, bytes]:
