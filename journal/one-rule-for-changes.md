@@ -52,7 +52,7 @@ The rule says which state is right. It cannot say whether a wrong one should be 
 Between two commits a program may assign any value, so for each flip there is an assignment that leaves the same memory. No check of one worker's own can tell them apart. Two facts narrow that gap:
 
 - No program runs between a gradient and its update, so a value that changes then is damage, like a tensor's.
-- A claim carries the root from before its values changed. If no other worker has the new root and another trainer still has the old one, the worker is repaired. So a pair survives, as it did at 87b1b0e9. Streaming's values have no seal between steps, and its pair stops.
+- A claim carries the root from before its values changed. If no other worker has the new root and another trainer still has the old one, the worker is repaired. So a pair survives, as it did at 87b1b0e9. Streaming's own values [have a seal](bugs/streamings-values-are-not-sealed.md), since no program assigns them.
 
 A standby that lacks the only trainer's new value stops with a rescue file. To have it pull again would overwrite the only copy that could show a flip, and to stop the trainer would let a newcomer end the run. The program can say which it is, with a block.
 

@@ -19,6 +19,6 @@ A bit that flipped there gave the same bytes as such a change.
 
 **Fix.** [One rule](../one-rule-for-changes.md): tensors change only in `apply` or in a declared block, and plain values, such as that rate, are free. No changed state wins, is saved, or is returned by a join.
 
-**What is left.** A lone worker keeps a flip in a plain value between two commits, which [no design can tell](../one-rule-for-changes.md#plain-values) from an assignment. A flip in streaming's frozen weights [can reach offers](frozen-flip-reaches-offers.md) until it is next hashed.
+**What is left.** A lone worker keeps a flip in a plain value between two commits, which [no design can tell](../one-rule-for-changes.md#plain-values) from an assignment. [Streaming's own values](streamings-values-are-not-sealed.md) are exempt. A flip in streaming's frozen weights [can reach offers](frozen-flip-reaches-offers.md) until it is next hashed.
 
 **Tests.** The stories "a lone worker's seal" and "the only member's seal" in `tests/lab/simulator/test_self_check.py`, `tests/worker/test_editing.py`, `tests/torch/test_editing.py`, and `tests/outer/test_frozen_flips.py::test_any_other_copy_repairs_it_and_a_lone_worker_stops`.

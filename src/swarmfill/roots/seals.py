@@ -233,6 +233,7 @@ class Seals:
                 if hashes != self._hashes[part_group]:
                     self._hashes[part_group] = hashes
                     self._edited.add(part_group)
+            self._sealed_values = self._sealed_values and self._own_values()
             self._altered.clear()
 
     @property
