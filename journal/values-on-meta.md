@@ -18,5 +18,6 @@ These options were weighed by reading, and only the last was built.
 **Choice.** `Swarm.building()` uses the last (`torch/state/building.py`). Behind it stands one rule for every program: a buffer that has no values is refused by name unless the run or the checkpoint gives it some,
 and it cannot be preferred.
 
-**Cost.** A parameter that is made with `torch.zeros` or `torch.ones` is written once before it is dropped. A table that is drawn in place, as by `normal_`, has other values than the founder's, so a handover needs `--prefer` for it.
+**Cost.** A Llama of 6.7 billion parameters took 0.08 to 0.09 s of CPU time to build, against 0.04 s under `torch.device("meta")` (three alternating runs, on a busy machine). It took 0.18 s while the random
+initializers still ran on `meta`. Each of 23 architectures of Transformers was built with no real parameter, and with no buffer on `meta`. A parameter that is made with `torch.zeros` or `torch.ones` is written once before it is dropped. A table that is drawn in place, as by `normal_`, has other values than the founder's, so a handover needs `--prefer` for it.
 Writing a weight into a slice of a table raises within `building()`.

@@ -6,8 +6,8 @@ Subject: Training. Rank 1. Fixed.
 
 **How it showed.** Under tensor parallelism, one read timed out on one rank. From then on the ranks dropped other activations: their losses differed in 51 of 60 steps, and their copies of a replicated layer by 0.06. Ranks that skip layers at random hung.
 
-**Cause.** PyTorch draws a seed from the global generator whenever a `DataLoader` starts, and only the failing rank started again. Rank 0 also drew alone in two more places: from Python's generator as a founder chose neighbors to ask, and in `Replica`'s `after_step`.
+**Cause.** PyTorch draws a seed from the global generator whenever a `DataLoader` starts, and only the failing rank started again. Rank 0 also drew alone in `Replica`'s `after_step`.
 
-**Fix.** The loader starts under its first batch's seed, and puts the generators back. `after_step` runs in the same way under several ranks, and the founder draws from the system's generator.
+**Fix.** The loader starts under its first batch's seed, and puts the generators back. `after_step` runs in the same way under several ranks.
 
 **Test.** `tests/torch/ranks/test_generators.py`

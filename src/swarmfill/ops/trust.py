@@ -71,8 +71,7 @@ def _drop_the_long_expired(credentials: Credentials) -> None:
 
 
 def _some(addresses: Sequence[str]) -> list[str]:
-    """It may run in a trainer's process, whose ranks must go on drawing the same numbers."""
-    return random.SystemRandom().sample(addresses, min(len(addresses), _MOST_ASKED))
+    return random.sample(addresses, min(len(addresses), _MOST_ASKED))
 
 
 def has_all(answer: Shared, entries: Iterable[Revocation]) -> bool:

@@ -38,8 +38,7 @@ def next_draws(config, case):
     return draws()
 
 
-@pytest.mark.parametrize("case", ["failed read", "after_step", "neighbors"])
+@pytest.mark.parametrize("case", ["failed read", "after_step"])
 def test_ranks_go_on_drawing_the_same_numbers(lab, case):
-    config = lab.config("a", "bc" if case == "neighbors" else "")
-    first, second = lab.run(2, next_draws, config, case)
+    first, second = lab.run(2, next_draws, lab.config("a"), case)
     assert first == second

@@ -48,6 +48,8 @@ class _Spreading(TorchFunctionMode):
         if func in _DRAWS and kwargs.get("generator") is None and kwargs.get("out") is None:
             return func(*args, **{**kwargs, "device": "meta"})
         tensors = [each for each in pytree.tree_leaves((args, kwargs)) if torch.is_tensor(each)]
+        if tensors and tensors[0].is_meta and func.__name__.endswith(("normal_", "uniform_")):
+            return tensors[0]  # On `meta`, PyTorch takes a millisecond to do nothing.
         if len({each.is_meta for each in tensors}) < 2:
             return func(*args, **kwargs)
         written = kwargs.get("out", tensors[0] if _writes(func) else None)
