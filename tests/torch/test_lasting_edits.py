@@ -187,7 +187,7 @@ def test_workers_that_sat_a_step_out_take_the_edit_that_followed_it(configs, siz
                 tuned.frozen.mul_(3)
         else:
             worker._sit_out()  # As `batches` does for a worker that has none.
-        tuned.train(worker, 12 - worker.step)
+        tuned.train(worker, 1)  # The editor then leaves, while the others pull.
         return bool((tuned.frozen == 3).all())
 
     group, done = [Tuned("replica") for _ in range(size)], threading.Barrier(size)

@@ -481,11 +481,11 @@ class Worker:
                 self._pass_on_edit()
 
     def _pass_on_edit(self) -> None:
-        """The last trainer stays until a standby has its edit, which only an audit can show."""
+        """It stays until another worker has its edit, which only an audit can show."""
         controls, began = self.core.controls, time.monotonic()
         if self._gave_up or self._is_editing or not controls.owes_edit:
             return
-        log.info("This worker leaves once a standby has pulled its declared edit.")
+        log.info("This worker leaves once another has pulled its declared edit.")
         with contextlib.suppress(SwarmfillError):
             while time.monotonic() < began + _PASS_ON_S and not controls.is_overdue(began):
                 self._training.take_empty_step(self.core)

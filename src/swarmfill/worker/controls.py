@@ -188,12 +188,15 @@ class Controls:
 
     @property
     def owes_edit(self) -> bool:
-        """Whether this is the only trainer, with an edit that none of its standbys may have."""
+        """Whether others must pull a declared edit that only this trainer is known to have.
+
+        Until the next step, any other trainer is taken to have made it too.
+        """
         engine, life = self._engine, self._engine.life
-        if engine.closed or not life.has_lone_edit or life.rank is None:
+        if engine.closed or not (life.has_lone_edit and life.standing) or life.rank is None:
             return False
-        copies = engine.sidecar.copies()
-        return bool(copies and copies.idlers and life.standing and life.standing.size == 1)
+        copies, is_unaudited = engine.sidecar.copies(), self.has_new_edit and life.standing.size > 1
+        return bool(copies and copies.idlers) and not is_unaudited
 
     def note_unseen_step(self) -> None:
         """The next commit is none of the program's, which may therefore miss an edit."""

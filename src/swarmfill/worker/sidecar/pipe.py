@@ -129,7 +129,7 @@ class Copies(events.Event, frozen=True):
     is_parting: bool = False
     """It comes unasked, as the worker leaves. Of several that leave at once, the last counts 0."""
     idlers: int = 0
-    """How many other workers follow the run with no rank, whether or not they hold its state."""
+    """How many other workers follow the run, and have no rank or are no proven members."""
 
 
 class Fingerprints(events.Event, frozen=True):

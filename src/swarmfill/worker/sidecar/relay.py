@@ -241,7 +241,7 @@ class Relay:
             if each.name != group.name and each.proven_member and not (each.lagging or is_cut_off)
         ]
         trainers = sum(each.rank is not None for each in others)
-        idlers = {each.name for each in group.members if each.rank is None}
+        idlers = {x.name for x in group.members if x.rank is None or not x.proven_member}
         idlers = (idlers | {each.name for each in group.learners}) - {group.name}
         return pipe.Copies(group.step, len(others), trainers, is_parting, len(idlers))
 
