@@ -117,6 +117,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [An offer travels once, and a late member still receives](offers-travel-once.md). Offers are deposited with their owners as they are made, so a new plan resends only the stripes that have moved.
 - [Sums that run ahead of the log](sums-ahead-of-the-log.md). Each slot has a sum of its own, which belongs to a series of like plans and not to a step, so links no longer idle while a step is decided.
 - [Deals that change seldom, and move only what must move](steady-deals.md). A stripe changes its owner only on need, and slow owners are no longer taken for broken routes.
+- [Each slot keeps its roles](fixed-roles.md). The design of the next pacing, which is not built yet: a change applies only to slots that nobody has begun, and one judge deals them.
 
 ## Wrong and lost states
 
@@ -132,6 +133,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Repairing one part from any copy](part-repair.md). A damaged worker pulls only that part into spare memory, and takes it once its root matches.
 - [Who settles a dispute when the last trainer has gone](disputed-heirs.md). The leader settles it from the holders' roots, so two holders that agree keep the run.
 - [Naming what differs](naming-a-divergence.md). After a split audit, workers exchange a hash of each tensor, so the error can name those that differ.
+- [An `apply` is proven part by part](proof-by-parts.md). A match proves only the parts that its update wrote.
+- [An edit is in the log before any update follows it](edits-in-the-log.md). A copy that lacks the edit has only fallen behind.
 
 ### Keeping a copy
 
@@ -181,6 +184,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [Guarding a DiLoCo group against one worker's wrong rate](wrong-rates.md). An outsized offer is held back while another worker trains on its batches. Three earlier guards failed. Continued in [recorded-inner-settings.md](recorded-inner-settings.md).
 - [The run records its inner optimizer, rates and schedule](recorded-inner-settings.md). A newcomer whose settings differ is refused unless it declares that, by a record of about 120 bytes.
 - [A recipe for large groups](large-groups.md). SOAP with an outer rate of 2 cuts the gap of 160 simulated replicas from between 21 and 30% to 11%, and harms a real group of 8.
+- [A pull is a missed sync of every part](work-through-a-pull.md). The state records each worker's last offer that counted, so work outlasts a pull and counts once.
 
 ### Data
 
@@ -197,6 +201,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A mixture is one line of positions for each set of labs](mixtures.md). Positions are computed into sources, epochs and blocks, so the rules for bad batches stay as they were.
 - [Each worker has a reserve, which is not dealt yet](reserves.md). It cut the bytes read from 41 times those used to 1.6, and changes of weights still come on time.
 - [A usual note opens no account, and is not judged in full](plain-notes.md). Tables for the leases and a short cut in the screening took a sync among 1,000 from 43 ms to about 15.
+- [A sample is given up only after a trial of its own](trials.md). What is not proven bad stays owed.
 
 ### Training tools
 
@@ -206,6 +211,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The state of a program's own callbacks](callbacks-states.md). A registered state is the group's, so the group waits for late trainers, and one that misses a step loads it.
 - [Thin connectors for torchtitan and Trainer](thin-connectors.md). Each feeds its tool from `batches` and puts `commit` in the optimizer's place, and shares no other state.
 - [A second test of the trainers](trainers-under-faults.md). Runs of both tools under faults lost no sample. Nine faults were found and fixed, among them a finished run with no checkpoint.
+- [The length of a connector's run](length-of-a-run.md). It is worked out from the sampler's state, and the tool's schedule is made for it.
+- [A joiner leaves out its weights, and computes its tables](values-on-meta.md). A buffer that has no values is refused unless the run gives it some.
 
 ## Operating
 
@@ -218,6 +225,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [One decider for how a worker starts](one-decider-for-starts.md). Five polling loops became one, and every founding passes the same check for a live run.
 - [A run records its descent](descent.md). Lines and generations say which of two states is later, where seven places had guessed from steps and clocks.
 - [Holders carry a run across fresh machines](carried-runs.md). The last record names one electorate. Holders nominate one fresh trainer, which restores their copy before it asks for their single votes.
+- [A holder that waits listens, and the members call it](waiting-holders.md). So it finds its run again, and enforces what it knows to be revoked.
+- [A handover ends a run only if the next can begin](ending-a-handover.md). Until the end is decided it can be cancelled, and the command succeeds only once a copy is saved.
 
 ### Saving
 
@@ -225,6 +234,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [`pull` saves every run that trains](every-run-is-saved.md). No ranking of two live runs is safe, so both are saved, and a person decides. **Partly replaced** by [descent.md](descent.md).
 - [A holder is a standby whose state comes from the group's description](holders.md). A machine with no model or PyTorch can keep a streaming run's state, vote and write checkpoints.
 - [Checkpoints in object storage](object-storage.md). Objects take the blocks as they come, and each manifest names the checkpoints that it replaces, so no lock is needed.
+- [A worker saves as it closes, and only a few write at once](last-saves.md). After a notice, every way out of the loop saves, and three workers write one step.
 
 ### Trust and monitoring
 

@@ -141,6 +141,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Under two cuts between regions, a sound region was left out and nobody was named](two-cuts-leave-a-region-out-unnamed.md) | Fixed |
 | 3 | [While routes failed, a sound member went on resting though a voter reached it](cut-off-member-stays-resting.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
+| 3 | [With long steps, members that had joined long ago had no vote](long-steps-keep-members-from-voting.md) | Fixed |
 | 3 | [With small offers, a worker that was cut off for 12 s stays out for 30 s more](cut-worker-stays-out.md) | Open |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
@@ -195,6 +196,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A damaged last copy got only one try at a rescue file](failed-rescue-is-final.md) | Fixed |
 | 1 | [A dict at two paths was restored with the last path's values at both](shared-dict-restores-wrong.md) | Fixed |
 | 1 | [A donor passed for a second witness, so one juror's flipped bit could become the run's](donor-passes-for-a-second-witness.md) | Fixed |
+| 1 | [A flipped constant buffer was trained on for many steps](constant-buffers-flip-reaches-offers.md) | Fixed |
 | 1 | [A join that spanned a new overlap returned arrays that were not tied](overlap-made-during-join.md) | Fixed |
 | 1 | [A joiner loaded a dead run's state, and was refused by the live one](leftover-neighbor-blocks-joins.md) | Fixed |
 | 1 | [A juror that voted twice made its flipped bit the run's](reset-makes-a-flip-the-runs.md) | Fixed |
@@ -209,11 +211,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A second try to found a restored run made it unjoinable](busy-port-makes-run-unjoinable.md) | Fixed |
 | 1 | [A standby's promotion reloaded its whole state with an older step's placement](promotion-reloads-with-stale-placement.md) | Fixed |
 | 1 | [A state of one's own in another order was loaded with its arrays swapped](own-state-in-other-order-is-swapped.md) | Fixed |
+| 1 | [A trainer that left soon after a declared edit took the run with it](leaving-after-an-edit-loses-the-run.md) | Fixed |
 | 1 | [A worker that could dial only one juror took that juror's wrong state for verified](one-word-copy-is-not-compared.md) | Fixed |
 | 1 | [A worker that was pulling gave a peer a shard that it lacked](repairing-worker-gives-an-emptied-shard.md) | Fixed |
 | 1 | [After a catch-up, a gradient from a flipped state passed the audit](flip-after-catching-up-is-used.md) | Fixed |
 | 1 | [An array that gained an earlier path was no longer loaded in place](second-path-detaches-array.md) | Fixed |
 | 1 | [Checkpoints had older seeded state than their writer could have had](checkpoints-have-stale-seeded-state.md) | Fixed |
+| 1 | [Holders went on without the last trainer's declared edit](holders-go-on-without-an-edit.md) | Fixed |
 | 1 | [Just after a recovery, the origin's flipped bit beat a standby with the right state](flip-after-recover-wins.md) | Fixed |
 | 1 | [One flipped bit ended a run of two, although a new standby held the right state too](one-donor-and-one-witness-count-as-one.md) | Fixed |
 | 1 | [The log confirmed a checkpoint with a flipped frozen weight](log-confirms-a-flipped-frozen-weight.md) | Fixed |
@@ -230,15 +234,18 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A flip in a float32 sum that passed for rounding was applied by every worker](slight-flip-in-a-sum-is-applied.md) | Fixed |
 | 2 | [A flip in a waiting gradient, or inside a quantized addition, was applied by every worker](flip-beside-a-sums-checksums-is-applied.md) | Fixed |
 | 2 | [A flip in frozen weights before a worker's first commit was missed](first-steps-frozen-flip-is-missed.md) | Fixed |
+| 2 | [A flip inside streaming's outer step won where too few others could outvote it](streamings-outer-step-is-computed-once.md) | Fixed |
 | 2 | [A flipped bit passed for the program's own change](flip-passes-for-the-programs-change.md) | Fixed |
 | 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Fixed |
 | 2 | [A join returns one donor's flipped bit although a second juror came within reach in time](second-juror-is-asked-only-once.md) | Fixed |
 | 2 | [A join that hears only one proven member can return its flipped bit](join-hears-only-a-flipped-member.md) | Fixed |
 | 2 | [A joiner accepted a copy that the log had already contradicted](right-copy-is-given-up-unchecked.md) | Fixed |
+| 2 | [A joiner could go on without the only trainer's edit](joiner-trains-during-an-edit.md) | Fixed |
 | 2 | [A joiner ignored a stronger run that answered during its pull](joiner-ignores-a-late-run.md) | Fixed |
 | 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
+| 2 | [A lone streaming worker kept a flipped plain value](streamings-values-are-not-sealed.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
 | 2 | [A member that nobody hears says that the group goes on, and vouches for a joiner](unheard-member-says-that-the-group-goes-on.md) | Fixed |
 | 2 | [A new proposer left one step unchecked, however small the state](new-proposer-skips-an-audit.md) | Fixed |
@@ -278,6 +285,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [Three plain servers outvoted five](three-servers-outvote-five.md) | Fixed |
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
+| 2 | [Two misbuilt newcomers outvoted the only sound member](misbuilt-newcomers-outvote-on-one-part.md) | Fixed |
 | 2 | [Under `Replica` and plain DiLoCo, a flip in one rank's frozen rows was never found](ranks-frozen-rows-were-never-checked.md) | Fixed |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
@@ -323,6 +331,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A worker that was pulling dropped the news of a recovery, and asked for the old run](repair-asks-for-a-former-run.md) | Fixed |
 | 3 | [A worker with over 200 neighbors could not join](long-neighbor-list-cannot-join.md) | Fixed |
 | 3 | [An `apply` that raised on a part that had not come ended the join](wrong-parts-end-the-join.md) | Fixed |
+| 3 | [An edit that changed the gradients' length ended the standbys](unfreezing-ends-the-standbys.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [An outvoted worker that had also fallen behind waited for ever](wait-for-a-donor-outlives-the-news.md) | Fixed |
 | 3 | [Every neighbor sent the common state at once](common-state-comes-from-every-neighbor.md) | Fixed |
@@ -439,6 +448,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
 | 1 | [`follow` never yielded a finished run's weights](follow-misses-the-final-weights.md) | Fixed |
 | 1 | [`handover` reported success when nobody could keep a copy](handover-succeeds-with-no-copy.md) | Fixed |
+| 1 | [`mend` put frozen weights from before a declared edit into a later step](mend-undoes-an-edit.md) | Fixed |
 | 1 | [`pull` deleted the last confirmed checkpoint, got no room, and saved nothing](confirmed-file-deleted-in-vain.md) | Fixed |
 | 1 | [`pull` overwrote a kept file through a link](link-replaces-named-file.md) | Fixed |
 | 1 | [`pull` wrote an earlier step over a later checkpoint of the same run](pull-invents-a-descent.md) | Fixed |
@@ -655,6 +665,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull that spanned a recovery or a handover saved nothing](pull-across-a-recovery-fails.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
+| 4 | [A save after a declared edit did not replace a save of the same step](save-after-an-edit-keeps-the-old-file.md) | Fixed |
 | 4 | [A save during a move made the new folder fail to restore](bucket-moved-beside-its-writer-does-not-restore.md) | Fixed |
 | 4 | [A save that goes beside the checkpoint keeps the alert for old checkpoints quiet](save-beside-quiets-the-alert.md) | Fixed |
 | 4 | [A stalled request to a bucket blocks the process's other saves](stalled-bucket-blocks-other-saves.md) | Fixed |
@@ -675,6 +686,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [`handover` refused if a member had died since its question](death-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`handover` refused if a member's machine had died since its question](silence-at-the-prompt-stops-a-handover.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
+| 4 | [`recover` named a later step than the one that it started from](recover-names-the-logs-step.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
 | 4 | [`revoke` always failed if its list had a hidden member or a waiting machine](revoke-fails-for-a-listed-address.md) | Fixed |
 | 4 | [`revoke` failed although all had confirmed, if a member's advertised address was out of reach](revoke-fails-through-a-tunnel.md) | Fixed |
@@ -688,6 +700,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A 16-bit model's weights went on moving with no gradient](untrained-narrow-weights-wander.md) | Fixed |
 | 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
+| 1 | [A broken worker got its lab's sound data skipped](broken-worker-gets-its-labs-data-skipped.md) | Fixed |
 | 1 | [A fatal sample can end both of a pair before either has a rescue file](pair-is-lent-one-sample-twice.md) | Open |
 | 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
 | 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
@@ -702,7 +715,10 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A mixture took a data set's whole batch for a list of samples](whole-batches-flattened-in-a-mixture.md) | Fixed |
 | 1 | [A model of 16 bits offered its own rounding as progress, and lost an offer's](narrow-model-offers-its-rounding.md) | Fixed |
 | 1 | [A new rate on a spent schedule went negative](restore-makes-the-rate-negative.md) | Fixed |
+| 1 | [A new rotary base was dropped on `meta`, although it was preferred](preferred-buffer-is-dropped-on-meta.md) | Fixed |
+| 1 | [A passing outage skipped sound samples in a mixture](passing-outage-skips-samples-in-a-mixture.md) | Fixed |
 | 1 | [A program's own note could put its batch back](own-note-repeats-samples.md) | Fixed |
+| 1 | [A rank that died inside `editing(undo=True)` spoiled the rescue file](rank-dies-in-an-undone-edit.md) | Fixed |
 | 1 | [A reset inner optimizer was not a new one](fresh-optimizer.md) | Fixed |
 | 1 | [A roll-back in one process kept the later rate and moments](rollback-keeps-later-rate.md) | Fixed |
 | 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
@@ -710,15 +726,19 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A wild worker ruined the model as soon as it was left alone](held-worker-is-released-when-alone.md) | Fixed |
 | 1 | [A wild worker that came after all trainers had gone ruined the model](lone-wild-replacement-is-its-own-median.md) | Fixed |
 | 1 | [A worker that started during an outage gave up sound samples](newcomer-skips-data-in-an-outage.md) | Fixed |
+| 1 | [A wrapped model did not take the buffers of `synced()`](wrapped-model-keeps-its-own-buffers.md) | Fixed |
 | 1 | [After a pause, two workers with a too low rate threw out the three sound ones](low-minority-throws-out-the-sound.md) | Fixed |
 | 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
 | 1 | [An inner optimizer's master weights undid every sync](master-weights-undo-every-sync.md) | Fixed |
 | 1 | [An outage behind a cache was taken for bad samples](cached-outage-skips-data.md) | Fixed |
 | 1 | [Master weights in one flat vector undid every sync](flat-master-weights-undo-every-sync.md) | Fixed |
 | 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
+| 1 | [One failed read split the ranks' random numbers](failed-read-splits-the-ranks-generators.md) | Fixed |
+| 1 | [One fatal sample banned a lease of sound batches in a lab with one worker](fatal-sample-bans-a-lease.md) | Fixed |
 | 1 | [One sample ended a pair of workers after every restore](fatal-sample-outlasts-checkpoints.md) | Fixed |
 | 1 | [One spike and one wrong rate made a majority](spike-releases-a-wild-worker.md) | Fixed |
 | 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Fixed |
+| 1 | [Sound samples were given up with a bad one, or after a few unlucky deaths](sound-samples-go-with-a-bad-one.md) | Fixed |
 | 1 | [Streaming added each sync twice to weights that share their memory](streaming-shifts-shared-weights-twice.md) | Fixed |
 | 1 | [Streaming workers that stopped at one step got different synced weights](workers-at-one-step-get-other-synced-weights.md) | Fixed |
 | 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
@@ -735,16 +755,19 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Two preemptions cut sound batches in half, and a loop that needed full ones lost every worker](two-preemptions-halve-sound-batches.md) | Fixed |
 | 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
+| 1 | [Under several ranks, a replaced Parameter stopped training in silence](replaced-parameter-goes-unnoticed-on-ranks.md) | Fixed |
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Without a sampler, a handover lost the steps of a worker that was paused in its drain](drain-drops-a-late-workers-steps.md) | Fixed |
+| 1 | [Without a sampler, a lone trainer's wild step reached the synced weights](lone-trainer-without-a-sampler-is-not-screened.md) | Fixed |
 | 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
 | 1 | [Without a sampler, the DiLoCos lose the unsent work of a worker that dies or is found wrong](death-without-a-sampler-loses-work.md) | Closed |
 | 1 | [Workers that lived for less than a lease made the sampler give up sound batches](short-lives-give-up-sound-batches.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
+| 1 | [`found` replaced one rank's experts with another's](experts-on-a-narrower-mesh-are-overwritten.md) | Fixed |
 | 1 | [`skip_samples` dealt the spike's data again beside a slow lab, or after joins](skip-misses-the-spike.md) | Fixed |
 | 1 | [`tokens_used` was too high after a change of `parts`](tokens-counted-twice-after-other-parts.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
@@ -754,7 +777,9 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A `collate_fn` that drops unreadable samples hid an outage, and sound samples were given up](dropping-collate-hides-an-outage.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
 | 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Fixed |
+| 2 | [A constant buffer that was assigned anew reached no joiner and no checkpoint](assigned-constant-buffer-is-not-replicated.md) | Fixed |
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
+| 2 | [A declared edit of an averaged frozen vector reached the group a round late](edit-of-an-averaged-parameter-comes-late.md) | Fixed |
 | 2 | [A drain's empty commits, and those at the data's end, moved the schedule](idle-commits-move-the-schedule.md) | Fixed |
 | 2 | [A few deaths near an epoch's end stalled every streaming trainer](deaths-stall-the-sampler.md) | Fixed |
 | 2 | [A founder's far too high rate counted in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Fixed |
@@ -910,9 +935,9 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A buffer that resizes itself crashed the first forward pass under DiLoCo](resizing-buffer-crashes-under-diloco.md) | Fixed |
 | 3 | [A callback in one worker's optimizer prevented joins](one-workers-callback-prevents-joins.md) | Fixed |
 | 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
-| 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
 | 3 | [A corrupt file with samples in most batches ended the worker after five minutes](corrupt-share-ends-workers.md) | Fixed |
 | 3 | [A data set that cannot seek ended the worker with a bare `TypeError`](stream-is-a-bare-type-error.md) | Fixed |
+| 3 | [A few corrupt samples in a small source stopped the run, or ended its founder](small-sources-bad-samples-pass-for-an-outage.md) | Fixed |
 | 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
 | 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
@@ -945,6 +970,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
+| 3 | [An error in `editing` that every rank caught could end the worker](caught-error-in-an-edit-ends-the-ranks.md) | Fixed |
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
 | 3 | [An optimizer that checks the values it loads could never join](validating-load-fails-every-join.md) | Fixed |
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
@@ -963,10 +989,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Two streams of a GPU shared the dither's table without any ordering](two-streams-share-the-dither.md) | Fixed |
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
+| 3 | [Under `Replica`, a corrupt file that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Limit |
 | 3 | [Under streaming, a slow batch was taken from its trainer just as that had finished it](slow-batch-is-taken-as-it-ends.md) | Fixed |
 | 3 | [Unfreezing a layer under DiLoCo ended every worker, each with a changed state](unfrozen-layer-ends-a-diloco-run.md) | Fixed |
 | 3 | [With a sampler, `join` waited up to two syncs for its first batches](join-waits-for-a-lease.md) | Fixed |
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
+| 3 | [`editing(undo=True)` ended every `Replica` worker under FSDP2](undone-edit-ends-a-sharded-replica.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 3 | [`save` ended a streaming worker that could have been repaired](save-ends-a-worker-that-could-be-repaired.md) | Fixed |
 | 4 | [A handover before the first step made the next run skip some](handover-at-step-zero-adds-steps.md) | Fixed |
@@ -1007,6 +1035,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A `break` in one Accelerate epoch ended the whole run in silence](accelerate-break-ends-the-run.md) | Fixed |
 | 1 | [A `max_epochs` that a hook had raised was ignored](lightning-raised-max-epochs-ignored.md) | Fixed |
 | 1 | [A callback could not call a checkpoint off, and the best one was rotated away](trainer-ignores-veto-of-save.md) | Fixed |
+| 1 | [A joiner on `meta` trained with a table of zeros](meta-joiner-trains-with-zeros.md) | Fixed |
 | 1 | [A kill during `save_state` over an earlier folder left a mix of two steps](killed-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
@@ -1045,6 +1074,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
+| 2 | [A closed job skipped a spike's samples again at each restore](automatic-restore-skips-again.md) | Fixed |
 | 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Closed |
 | 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Closed |
 | 2 | [A donor's save makes a joiner run Accelerate's stateless hooks](a-save-makes-stateless-hooks-load.md) | Fixed |
@@ -1104,6 +1134,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A stopped epoch was missing from the saved average](stopped-epoch-is-missing-from-the-average.md) | Fixed |
 | 2 | [A subclass's own `training_step` got empty batches](own-training-step-gets-empty-batches.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
+| 2 | [A trainer's data ended before its schedule, in silence](data-ends-before-the-tools-schedule.md) | Fixed |
 | 2 | [A worker that was late over an epoch's end forgot its best metric](late-worker-forgets-its-best.md) | Fixed |
 | 2 | [A writer that was paused replaced a log beside the checkpoints with its last line](paused-writer-replaces-appended-file.md) | Fixed |
 | 2 | [A writer that woke after the run was resumed mixed two steps](former-runs-writer-mixes-a-checkpoint.md) | Fixed |
@@ -1118,6 +1149,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
 | 2 | [An earlier run's writer on a suspended machine can wake, write and die unseen](woken-writer-dies-unseen.md) | Closed |
+| 2 | [An edit was outvoted by workers that had sat its step out](edit-after-a-step-that-some-sat-out.md) | Fixed |
 | 2 | [An epoch's last step read the next epoch's samples too early](step-reads-the-next-epochs-samples.md) | Fixed |
 | 2 | [An unfinished folder was taken for the best, and the whole best was deleted](killed-writer-costs-the-best-checkpoint.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
@@ -1132,13 +1164,17 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [The group's average was not Lightning's for a gated hook, or an epoch that was cut short](lightning-average-differs.md) | Fixed |
 | 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
 | 2 | [The length that Lightning's trainer told a program grew during the run](lightning-length-grows.md) | Fixed |
+| 2 | [The step of torchtitan's containers never ran](titans-container-step-is-left-out.md) | Fixed |
 | 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
+| 2 | [Trainer ignored a sampler in get_train_dataloader, and other methods of the program's](trainers-own-loader-is-ignored.md) | Fixed |
 | 2 | [Under Accelerate, a change of `gradient_accumulation_steps` was ignored](accelerate-accumulation-change-ignored.md) | Fixed |
 | 2 | [Under Accelerate, a longer second stage with a scheduler skips the first epochs of its new data](second-stage-skips-new-data.md) | Fixed |
 | 2 | [Under Accelerate, a look at the loader after an epoch's last step merged the epochs](accelerate-look-swallows-epoch-ends.md) | Fixed |
 | 2 | [Under Accelerate, a resume on another data set trained on none of it](resume-on-new-data-trains-nothing.md) | Fixed |
 | 2 | [Under Accelerate, the argument of `scheduler.step` was dropped](accelerate-scheduler-argument-ignored.md) | Fixed |
 | 2 | [Under Lightning, a worker with no batch in an epoch could stop a run that was improving](idle-epoch-counts-an-old-metric.md) | Fixed |
+| 2 | [Under Trainer, a batch with no labels weighed by its number of microbatches](unlabelled-batches-weigh-by-accumulation.md) | Fixed |
+| 2 | [Under Trainer, an epoch of a mixture repeated some samples and never used others](trainers-epochs-miss-a-mixture.md) | Fixed |
 | 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
 | 2 | [What a save wrote beside its checkpoint's folder was deleted](files-beside-checkpoint-are-deleted.md) | Fixed |
 | 2 | [Where file times count whole seconds, a save could overlook its own files](coarse-file-times-hide-a-write.md) | Fixed |
@@ -1155,6 +1191,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`export --force` of an adapter or a wrapper deleted a program's own `config.json`](export-deletes-own-config-beside-adapter.md) | Fixed |
 | 2 | [`on_save` was never called for a subclass that writes its checkpoints by itself](trainer-on-save-not-called.md) | Fixed |
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
+| 2 | [torchtitan dropped samples of a batch that had fewer than its ranks](titan-drops-a-short-batchs-samples.md) | Fixed |
+| 2 | [torchtitan's loader processes read the wrong tokens](titans-loaders-share-a-file.md) | Fixed |
 | 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
 | 3 | [A Lightning replacement did not validate its first epoch, and died for lack of a metric](replacement-skips-an-epochs-validation.md) | Fixed |
 | 3 | [A PEFT run could not be resumed from a checkpoint that had a hidden copy](peft-takes-the-hidden-copy-for-an-adapter.md) | Fixed |
@@ -1166,6 +1204,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A last checkpoint that a `Trainer` subclass renames is written again](renamed-checkpoint-is-written-twice.md) | Fixed |
 | 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Fixed |
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
+| 3 | [A notice to one rank before the first step ended the worker with no checkpoint](early-notice-splits-the-ranks.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
 | 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
 | 3 | [A pool of processes hung a worker, since its children inherited the handler of SIGTERM](child-inherits-the-notices-handler.md) | Fixed |
@@ -1173,6 +1212,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
+| 3 | [A worker that was paused while the others finished waited for ever](worker-paused-at-the-end-never-returns.md) | Fixed |
+| 3 | [A worker's other ranks gave up while rank 0 waited for a closed job's machines](ranks-give-up-on-a-closed-job.md) | Fixed |
 | 3 | [After a killed writer, each save to one name needed room for three, and waited 10 s](takeover-needs-a-third-copy.md) | Fixed |
 | 3 | [An Accelerate run that had skipped a batch could not be resumed](resume-refused-after-a-skipped-batch.md) | Fixed |
 | 3 | [Another program may read a mix during or after an unfinished save in place](other-programs-read-a-mix.md) | Closed |
@@ -1185,10 +1226,14 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Loading code that read its folder's name could not resume from a spare copy](spare-copy-has-another-name.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
+| 3 | [One death ended every worker that used torchtitan's DistMuon](one-death-ends-every-muon-worker.md) | Fixed |
+| 3 | [Outside the example, every torchtitan worker died after its first step](titan-needs-set-timeout.md) | Fixed |
 | 3 | [The hidden copy lacked the program's other files, and could not be made on a bind mount](hidden-copy-lacks-files.md) | Fixed |
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
 | 3 | [Three Accelerate loops that 028297a trained rightly were refused](sound-accelerate-loops-are-refused.md) | Fixed |
+| 3 | [Trainer's filler broke a custom loss and the ranks' collectives](trainers-filler-takes-another-path.md) | Fixed |
 | 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Fixed |
+| 3 | [Valid meshes from `from_pretrained` were refused](pretrained-meshes-are-refused.md) | Fixed |
 | 3 | [With shared callback state, a hang in the program's own hooks stops the group for ten minutes](hung-hook-stops-shared-callbacks.md) | Limit |
 | 3 | [With shared callback state, a trainer that hung in a step stopped the group for ten minutes](hung-trainer-stops-shared-callbacks.md) | Fixed |
 | 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
@@ -1199,6 +1244,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
 | 4 | [A callback cannot always call off a checkpoint that is made up](made-up-checkpoint-cannot-be-called-off.md) | Limit |
+| 4 | [A connector's program exited with 1 for a wrong setting, so the unit restarted it for ever](connectors-exit-with-1-for-a-wrong-setting.md) | Fixed |
 | 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Open |
 | 4 | [A saving hook that needs an unusual folder name gets a joiner refused until its donor has saved](odd-folder-name-refuses-the-joiner.md) | Limit |
 | 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Fixed |
@@ -1208,7 +1254,9 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Lightning's order followed only `seed_everything`](lightning-order-ignores-seed.md) | Fixed |
 | 4 | [Nobody can join a Lightning run of size 1 whose average has its own hook](own-averaging-hook-refuses-joiners.md) | Open |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
+| 4 | [Two workers wrote torchtitan's last checkpoint](two-workers-write-titans-checkpoint.md) | Fixed |
 | 4 | [Under Lightning, draws in the hooks after a step differed by worker](lightning-draws-apart-between-steps.md) | Fixed |
+| 4 | [Under Trainer, a joiner logged an impossible rate of tokens](joiner-logs-impossible-speed.md) | Fixed |
 | 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
 
 ## Views
