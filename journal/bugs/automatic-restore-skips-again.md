@@ -9,8 +9,7 @@ Subject: Connectors. Rank 2. Fixed.
 **Cause.** The argument went to every restore, and nobody is present at an automatic one to take it out.
 
 **Fix.** Only a restore that the file `found` orders skips, and another says that it does not. The founder saves as soon as it has founded, since a later
-restore would otherwise go back to before the skip. A job that is lost before any checkpoint of the new run exists, as with `saves=False` before a holder's
-first save, loses the skip with the rest of that run.
+restore would otherwise go back to before the skip. [A skip that nobody has saved yet](unsaved-skip-is-forgotten.md) can still be lost.
 
 **Cost.** One save before the founder's first step, after a skip.
 
