@@ -184,13 +184,13 @@ def skipping(config, end):
             noted.write_text(str(swarm.worker.samples_used))
             signal.raise_signal(signal.SIGKILL if end == "kill" else signal.SIGTERM)
 
-    swarm = Swarm(1, "checkpoint", config=config, closed=True, skip_samples=40)
+    swarm = Swarm(1, "checkpoint", config=config, closed=True, skip_samples=40, inner_steps=2)
     with pytest.raises(SystemExit):
-        HuggingFace(swarm, -1, 400, on_read, num_train_epochs=1).trainer.train()
+        HuggingFace(swarm, -1, 2000, on_read, num_train_epochs=1).trainer.train()
 
 
 def test_a_closed_job_that_restores_by_itself_neither_repeats_a_skip_nor_forgets_it(lab):
-    run(lab, "new", {"data": Source(400)}, 2 * BATCH, num_train_epochs=1)
+    run(lab, "new", {"data": Source(2000)}, 2 * BATCH, num_train_epochs=1)
     Path("found").touch()
     ends = "kill", "a notice", "another notice"
     results = [lab.ends(lab.start(1, skipping, lab.config("a", "a"), end)) for end in ends]
