@@ -13,6 +13,7 @@ import swarmfill
 from swarmfill.torch.connectors import Swarm
 from swarmfill.torch.export import export
 from swarmfill.torch.member import Worker
+from tests.cli.site import eventually
 from tests.torch.connectors.tools import BATCH, HuggingFace, llama, weights_of
 from tests.torch.nodes import KILLED, die, hear, tell
 from tests.worker.crashes import sidecar_pid
@@ -106,8 +107,9 @@ def paused(config):
             Path("sidecar").write_text(f"{sidecar_pid(swarm.worker.core)}")
             for pid in sidecar_pid(swarm.worker.core), os.getpid():
                 os.kill(pid, signal.SIGSTOP)
-        else:
+        else:  # A member would get the last records, and finish from those when it wakes.
             hear("sidecar")
+            eventually(lambda: {*swarm.worker.core.controls.members()} <= {swarm.worker.address})
         yield from Swarm.batches(swarm, *arguments, **options)
 
     swarm = Swarm(2, "checkpoint", config=config, founders=2, inner_steps=2)
