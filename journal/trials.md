@@ -38,6 +38,8 @@ The signal is a worker's first success, and not its arrival. Plain DiLoCo settle
 
 - A trial's deaths all came just after a replacement, so they made a spell of short lives by themselves, and then proved nothing. A batch of 3 cost 13 workers. They no longer count towards a spell.
 - Counting a failure as proof only if the worker's last other batch had succeeded left 4 more of 13 bad samples unproven, and took 392 steps in place of 191. Retries come first, so a worker often has two bad batches in a row.
+- A lab's data ran out while its fatal batch was still collecting deaths, so its last pair found no filler and stayed owed. From a batch's second death, six samples are now kept back for its trial. They are dealt once it is cleared, or the data has ended.
+- With real workers, a lone witness also got the suspects of the common data, and those that it had been lent a moment before. Four deaths in a row proved nothing. A single sample now goes only to a worker that holds no suspect, and its readers get none of any stream meanwhile.
 - Under the DiLoCos, the loss scale was given back only when samples were skipped. A batch that was parked left it at 0.5. It is now given back at each verdict.
 
 ## Cost

@@ -9,9 +9,10 @@ from tests.data.updates import restored
 
 
 class Fleet:
-    """Workers that get through a batch in each step. A supervisor may replace those that die."""
+    """Workers that get through `pace` batches in a step. A supervisor may replace the dead."""
 
-    def __init__(self, sampler, names, held=20, replaces=True):
+    def __init__(self, sampler, names, held=20, replaces=True, pace=1):
+        self.pace = pace
         self.sampler, self.lender, self.names = sampler, Lender(sampler), list(names)
         self.held, self.replaces, self.step, self.deaths = held, replaces, 0, 0
         self.seen, self.sizes, self._numbers = collections.Counter(), set(), itertools.count()
@@ -20,17 +21,10 @@ class Fleet:
         """A fate is None, "nan", "dies", or a list of unreadable samples."""
         self.step, reports, going = self.step + 1, {}, []
         for name in self.names:
-            self.sampler.lease = lease = self.lender.lease(name)
-            batch = self.sampler.batch(0, 1, lease.first)
-            self.sizes.add(len(batch))
-            if (own := fate(name, batch) if batch else None) == "dies":
+            if report := self._trained(name, fate):
+                reports[name] = report
+            else:
                 going.append(name)
-                continue
-            samples = own if isinstance(own, list) else ()
-            note = Sampler.put_back(lease.first, faulty=True, samples=samples) if own else b""
-            reports[name] = Report(lease.number, lease.first + bool(batch), note)
-            used = () if own else batch.located
-            self.seen.update((source, batch.epochs[source], index) for source, index in used)
         ranks = {"ranks": tuple(range(len(reports))), "size": len(self.names)}
         update = Update(self.step, (*reports,), 1, b"", departed=(*going,), **ranks)
         new = [f"{name.rpartition('/')[0]}/{next(self._numbers)}" for name in going]
@@ -38,6 +32,23 @@ class Fleet:
         with self.lender.changing():
             self.lender.settle(update, reports)
             self.lender.lend(update, reports, self.held, self.held * 3 // 2)
+
+    def _trained(self, name, fate):
+        """Its report, or None if it has died."""
+        self.sampler.lease = lease = self.lender.lease(name)
+        used, notes, reached = [], b"", lease.first
+        while reached < lease.first + self.pace and (batch := self.sampler.batch(0, 1, reached)):
+            self.sizes.add(len(batch))
+            if (own := fate(name, batch)) == "dies":
+                return None
+            if own:
+                samples = own if isinstance(own, list) else ()
+                notes += Sampler.put_back(reached, faulty=True, samples=samples)
+            else:
+                used += [(source, batch.epochs[source], at) for source, at in batch.located]
+            reached += 1
+        self.seen.update(used)
+        return Report(lease.number, reached, notes)
 
     def finish(self, fate=lambda name, batch: None):
         """Gives how many samples were used, skipped and owed."""

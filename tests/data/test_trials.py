@@ -72,7 +72,7 @@ def test_a_sample_that_is_never_finite_takes_no_other_along(size, names):
 def test_a_program_whose_batches_are_all_full_gets_no_short_one():
     fleet = Fleet(Sampler(16_000, 8, shuffle=False), "abcd")
     bad = [("data", 100 * at) for at in range(1, 10)]
-    assert fleet.finish(on("nan", *bad)) == (16_000 - 16, 9, 7) and fleet.sizes == {0, 8}
+    assert fleet.finish(on("nan", *bad)) == (16_000 - 16, 9, 7) and fleet.sizes == {8}
 
 
 def test_a_bad_filler_convicts_no_sound_sample():
@@ -125,3 +125,15 @@ def test_a_fatal_sample_in_a_labs_last_data_costs_a_bounded_number_of_workers(si
     fleet = Fleet(sampler, NAMES)
     used, skipped, owed = fleet.finish(on("dies", ("own", 5)))
     assert used >= 4 + 11 * size and used + skipped + owed == 4 + 12 * size and fleet.deaths <= 20
+
+
+@pytest.mark.parametrize("size", [3, 8])
+def test_a_fatal_sample_is_proven_although_its_labs_data_ends_before_the_trial(size):
+    fleet = Fleet(clinic(size, own=180), NAMES)
+    assert fleet.finish(on("dies", ("own", 60 * size + 1))) == (2580 * size - 1, 1, 0)
+
+
+def test_a_lone_witness_gets_a_sole_suspect_apart_from_the_suspects_of_the_common_data():
+    web, own = Source(600, weight=4, epochs=40), Source(1000, weight=1, labs=["oslo"])
+    fleet = Fleet(Sampler({"web": web, "own": own}, 2, shuffle=False), NAMES, held=40, pace=5)
+    assert fleet.finish(on("dies", ("own", 300)))[1] == 1 and fleet.deaths <= 8

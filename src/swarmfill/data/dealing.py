@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from swarmfill.data import quarantine
 from swarmfill.data.balance import Balance
@@ -23,7 +23,9 @@ class Deal:
         holders: tuple[str, ...],
         wants: dict[str, int],
         screen: Screen,
+        holds_suspects: Callable[[str], bool],
     ) -> None:
+        self._holds_suspects = holds_suspects
         self._pool, self._update, self._hands = pool, update, Hands(wants)
         self._streams, catalog = pool.supply.streams, pool.catalog
         members, departed = (
@@ -43,6 +45,8 @@ class Deal:
         self._refill = min(wants.values())
         self._reserving: set[int] = set()
         """The streams whose fresh batches come from each worker's own reserve."""
+        self._on_trial: set[str] = set()
+        """The workers that may get or have a sole suspect, and so get no other of any stream."""
         self._doubtful: dict[int, set[str]] = {}
         """By stream, the workers that need fresh batches to show whether they are broken."""
 
@@ -59,6 +63,8 @@ class Deal:
             if self._takers[stream] and pool.reserves.serve(stream, self._readers(stream), leases)
         }
         ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
+        for span in filter(quarantine.is_sole_suspect, (*ready, *lent)):
+            self._on_trial.update(self._readers(pool.stream_of(span)))
         firsts = {name: self._first(name) for name in joiners}
         for stream, own in itertools.groupby(sorted(ready, key=pool.stream_of), pool.stream_of):
             self._deal_again(stream, list(own))
@@ -136,6 +142,10 @@ class Deal:
         pool.put(hands.deal_held(pressing, checkers.last, checkers.held, takers))
         pool.put(hands.deal_held(held, checkers.usual, checkers.held, takers))
         witnesses = self._witnesses(stream)
+        if any(map(quarantine.is_sole_suspect, suspects)):  # The stream's others are held back.
+            witnesses.difference_update(filter(self._holds_suspects, witnesses & takers))
+        else:
+            witnesses -= self._on_trial
         pool.put(hands.deal_suspects(suspects, witnesses, takers))
         pool.put(hands.deal_suspects(once, witnesses, takers, ways=2))
         pool.put(

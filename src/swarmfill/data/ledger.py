@@ -112,6 +112,10 @@ class Ledger(Mapping[str, Account]):
             each.pop(name, None)
         return account
 
+    def holds_suspects(self, name: str) -> bool:
+        """Whether it has yet to report a batch that has lost a worker."""
+        return any(span.record.lost for span in self[name].ahead())
+
     # These open no account that they need not.
 
     def counts_ahead(self) -> dict[str, int]:

@@ -77,6 +77,7 @@ class BatchPool:
         """
         self._release_outdated()
         lent, returned, supply = list(lent), list(map(sorted, self._returned)), self.supply
+        self._release_stock(lent)
         for stream in filter(self._aside.__getitem__, supply.streams):
             self._return_from_aside(stream)
         starts = [span.start for span in (*self.quarantine, *lent) if not span.record.owed]
@@ -294,34 +295,70 @@ class BatchPool:
 
         The caller must `put` back what it does not use.
         """
-        stream, drawn = self.stream_of(home), self.order.drawn(home.start).items()
+        while taken := (
+            self._take_parked(home, Parked.REST, Parked.SPARE)
+            or self._take_alike(home)
+            or self._take_parked(home, Parked.STOCK)
+        ):
+            yield from taken
 
-        def fits(position: int) -> bool:
-            return not drawn.isdisjoint(self.order.drawn(position).items())
+    def stock_up(self, suspect: Span, samples: int) -> None:
+        """Keeps so many for its trial, since its epoch may have none left by then."""
+        kept = self._parked_for(suspect, Parked.STOCK)
+        samples -= sum(span.size for span in kept)
+        while samples > 0 and (taken := self._take_alike(suspect)):
+            self.put(span.noting(owed=True, parked=Parked.STOCK) for span in taken)
+            samples -= sum(span.size for span in taken)
+
+    def _release_stock(self, lent: Sequence[Span]) -> None:
+        """Once its stream has no suspect, or the data has ended and no trial can begin."""
+        if not any(span.record.parked == Parked.STOCK for span in self.quarantine):
+            return
+        goes_on = any(map(self.has_fresh, self.supply.awaited))
+        needed = {
+            self.stream_of(span)
+            for span in (*self.quarantine, *lent)
+            if quarantine.may_need_trial(record := span.record)
+            and self.order.exists(span.start)
+            and (goes_on or not (record.owed or self._alone))
+        }
+        for at, span in enumerate(self.quarantine):
+            if span.record.parked == Parked.STOCK and self.stream_of(span) not in needed:
+                self.quarantine[at] = span.noting(parked=Parked.NO)
+
+    def _is_alike(self, home: Span, position: int) -> bool:
+        own, other = (self.order.drawn(at).items() for at in (home.start, position))
+        return self.stream_of(home) == self.catalog.stream_of(position) and bool(own & other)
+
+    def _parked_for(self, home: Span, *kinds: Parked) -> Iterator[Span]:
+        found = (span for span in self.quarantine if span.record.parked in kinds)
+        return (span for span in found if self._is_alike(home, span.start))
+
+    def _take_parked(self, home: Span, *kinds: Parked) -> list[Span]:
+        taken = list(itertools.islice(self._parked_for(home, *kinds), 1))
+        for span in taken:
+            self.quarantine.remove(span)
+        return taken
+
+    def _take_alike(self, home: Span) -> list[Span]:
+        """A fresh or returned batch, if there is one that no part has carried."""
+        stream = self.stream_of(home)
 
         def take_one(_: int) -> Span | None:
             self._release_outdated()
-            if self.has_fresh(stream) and fits(self.supply.nexts[stream]):
+            if self.has_fresh(stream) and self._is_alike(home, self.supply.nexts[stream]):
                 is_reserved = self.supply.reserved[stream]
                 return (
                     self.reserves.take_any(stream) if is_reserved else self._take_fresh(stream, 1)
                 )
             span = self._take_returned(stream, 1)
-            if span and (span.carried or not fits(span.start)):
+            if span and (span.carried or not self._is_alike(home, span.start)):
                 self.put([span])
                 return None
             return span
 
         self._note_dangerous(())
-        while True:
-            spares = (s for s in self.quarantine if s.is_spare and self.stream_of(s) == stream)
-            if spare := next((each for each in spares if fits(each.start)), None):
-                self.quarantine.remove(spare)
-                yield spare
-            elif taken := self._take(1, take_one):
-                yield from taken
-            else:
-                return
+        return self._take(1, take_one)
 
     def take(self, count: int, stream: int = 0) -> list[Span]:
         """Takes out up to so many batches that have no record: returned ones, then fresh ones."""

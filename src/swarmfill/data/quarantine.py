@@ -66,6 +66,11 @@ def is_deadly_half(record: Record) -> bool:
     return record.half and record.lost > 1
 
 
+def may_need_trial(record: Record) -> bool:
+    """Such a batch is watched while it is lent."""
+    return record.lost > 1 and record.strikes >= SURE_STRIKES
+
+
 def is_sole_suspect(span: Span) -> bool:
     """Whether a death on it could convict a sample."""
     record = span.record

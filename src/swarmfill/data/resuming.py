@@ -153,7 +153,7 @@ def resumed(
 
 def _due(span: Span) -> Span:
     """A restore may have mended the program or the data, so what is parked gets another try."""
-    if not span.record.parked:
+    if span.record.parked in (Parked.NO, Parked.STOCK):
         return span
     return span.noting(parked=Parked.REST if span.is_spare else Parked.DUE, rounds=0)
 

@@ -129,6 +129,7 @@ class Settlement:
     def _sentence(self, span: Span, alone: bool) -> None:
         """It has just lost a worker."""
         pool, record = self._pool, span.record
+        self._trials.prepare(span)
         if (strikes_left := pool.health.strikes_left(record)) <= 0:
             return self._trials.died(span)
         # A batch that is too large for the memory may fit in halves.

@@ -35,6 +35,8 @@ class Parked(enum.IntEnum):
     """Its samples are sound, and too few for a batch. The next step looks for more."""
     SPARE = 6
     """The same, once no more were found."""
+    STOCK = 7
+    """It is sound, and is kept to fill the trial that a suspect may come to need."""
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -24,6 +24,8 @@ _PROOFS = 2
 """The first may be due to a bad filler, or to a worker that had just broken."""
 _MOST_ROUNDS = 10
 """After so many trials of a sole suspect that proved too little, it waits for a restore."""
+_STOCK = 6
+"""Samples. A trial takes two for its last pair, one for each later round, and one at its end."""
 _MOST_USELESS = 8
 """The search for fillers ends after so many batches whose sources are all in other epochs."""
 _MOST_SHELVED = 1024
@@ -54,6 +56,11 @@ class Trials:
                 return pool.put(pieces)
             self._park(left, Parked.FOR_A_RESTORE, "failed, and no other is left to fill a trial")
         return None
+
+    def prepare(self, span: Span) -> None:
+        """It has lost a worker. Full batches would need too many fillers to keep them back."""
+        if self._has_short_batches and quarantine.may_need_trial(span.record) and not span.carried:
+            self._pool.stock_up(span, _STOCK if self._least > 1 else 0)
 
     def died(self, span: Span) -> None:
         """So many workers have died on these batches that no more may, unless others come."""
