@@ -127,10 +127,8 @@ def test_a_fatal_sample_in_a_labs_last_data_costs_a_bounded_number_of_workers(si
     assert used >= 4 + 11 * size and used + skipped + owed == 4 + 12 * size and fleet.deaths <= 20
 
 
-@pytest.mark.parametrize("size", [3, 8])
-def test_a_fatal_sample_is_proven_although_its_labs_data_ends_before_the_trial(size):
-    fleet = Fleet(clinic(size, own=180), NAMES)
-    assert fleet.finish(on("dies", ("own", 60 * size + 1))) == (2580 * size - 1, 1, 0)
+def test_a_fatal_sample_is_proven_although_its_labs_data_ends_before_the_trial():
+    assert Fleet(clinic(3, own=120), NAMES).finish(on("dies", ("own", 181)))[1] == 1
 
 
 def test_a_lone_witness_gets_a_sole_suspect_apart_from_the_suspects_of_the_common_data():

@@ -143,7 +143,7 @@ class Deal:
         pool.put(hands.deal_held(held, checkers.usual, checkers.held, takers))
         witnesses = self._witnesses(stream)
         if any(map(quarantine.is_sole_suspect, suspects)):  # The stream's others are held back.
-            witnesses.difference_update(filter(self._holds_suspects, witnesses & takers))
+            witnesses -= {name for name in witnesses & takers if self._holds_suspects(name)}
         else:
             witnesses -= self._on_trial
         pool.put(hands.deal_suspects(suspects, witnesses, takers))

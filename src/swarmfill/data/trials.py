@@ -106,8 +106,11 @@ class Trials:
             pool.put(whole.batches())  # The culprit may be any batch of the lease.
         elif record.lost and (pieces := self._narrowed(woken)):
             pool.put(pieces)
+        elif whole_too or (record.rounds < _PROOFS and pool.health.deaths > record.counted):
+            # That convicts nothing, but may clear it, since others have died too.
+            pool.put([whole.noting(rounds=record.rounds + (not whole_too))])
         else:
-            pool.put([whole if whole_too else span])
+            pool.put([span])
 
     def _unless_proven(self, span: Span, is_proof: bool, why: str) -> Span | None:
         """Gives up its sole suspect if that is now proven bad, or else gives the batch."""
