@@ -32,7 +32,7 @@ class Parked(enum.IntEnum):
     FOR_A_RESTORE = 4
     """Its epoch had no sample left to fill a trial with."""
     REST = 5
-    """Its samples are sound, and too few for a batch. The next step looks for more."""
+    """Its samples are sound, and may be too few for a batch. The next step looks for more."""
     SPARE = 6
     """The same, once no more were found."""
     STOCK = 7

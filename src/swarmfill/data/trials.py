@@ -101,7 +101,8 @@ class Trials:
         pool.quarantine.remove(span)
         woken = span.noting(parked=Parked.NO, retried=record.retried or is_last)
         whole = woken.with_record(quarantine.of_trial(woken.record))
-        whole = whole.noting(only=record.only, fillers=record.fillers)
+        proofs = 0 if record.fillers else record.proofs  # The same fillers give no second one.
+        whole = whole.noting(only=record.only, fillers=record.fillers, proofs=proofs)
         if record.lost and not (record.apart or record.trial):
             pool.put(whole.batches())  # The culprit may be any batch of the lease.
         elif record.lost and (pieces := self._narrowed(woken)):
@@ -166,7 +167,10 @@ class Trials:
                 break
         pool.put(useless)
         for donor, rest in rests:
-            self._release(donor, rest)
+            if rest and donor.record.parked == Parked.STOCK:
+                pool.put([donor.as_spare(rest, Parked.STOCK)])
+            else:
+                self._release(donor, rest)
         if len(found) < count:
             self._release(home, found)
             return None
