@@ -25,7 +25,7 @@ After deaths, one piece is out at a time, and the stream's other suspects wait w
 
 | a parked batch | is tried again |
 | --- | --- |
-| has cost workers | Once a new reader of it has trained. If no death pointed at it alone, also once at its epoch's end. With no filler it is tried whole, up to twice, if other workers have died too. |
+| has cost workers | Once a new reader of it has trained. If no death pointed at it alone, also once at its epoch's end. With no filler it is tried whole once, if other workers have died too. |
 | failed where nothing succeeds | Once a reader of it has a success. |
 | found no filler | After a restore, as all others are too. |
 

@@ -324,7 +324,8 @@ class BatchPool:
         }
         for at, span in enumerate(self.quarantine):
             if span.record.parked == Parked.STOCK and self.stream_of(span) not in needed:
-                self.quarantine[at] = span.noting(parked=Parked.REST)
+                is_whole = not span.record.only
+                self.quarantine[at] = span.noting(parked=Parked.NO if is_whole else Parked.REST)
 
     def _is_alike(self, home: Span, position: int) -> bool:
         own, other = (self.order.drawn(at).items() for at in (home.start, position))

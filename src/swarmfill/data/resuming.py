@@ -220,7 +220,7 @@ def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:
         new = batch.with_record(Record(old.without, old.only, owed=old.owed))
         if old.spared:  # The last worker still does not get it.
             new = new.noting(lost=1, spared=True, raised=old.raised)
-        elif batch.is_spare or old.parked == Parked.STOCK:
+        elif batch.is_spare or (old.parked == Parked.STOCK and old.only):
             new = new.noting(parked=Parked.REST)
         follows = last and last.stop == new.start > pool.epoch_of(new) and not old.only
         if last and follows and (last.carried, last.noted) == (new.carried, new.noted):

@@ -107,7 +107,7 @@ class Trials:
             pool.put(whole.batches())  # The culprit may be any batch of the lease.
         elif record.lost and (pieces := self._narrowed(woken)):
             pool.put(pieces)
-        elif whole_too or (record.rounds < _PROOFS and pool.health.deaths > record.counted):
+        elif whole_too or (not record.rounds and pool.health.deaths > record.counted):
             # That convicts nothing, but may clear it, since others have died too.
             pool.put([whole.noting(rounds=record.rounds + (not whole_too))])
         else:
