@@ -511,19 +511,20 @@ def test_the_copies_of_a_silently_fatal_sample_in_short_epochs_do_not_excuse_eac
     """The leases span epochs, and each worker that dies is replaced at once."""
     for seed in range(4):
         sampler = Sampler(150, 4, epochs=6, seed=seed, inner_steps=4)
-        fresh, deaths = (f"w{number}" for number in itertools.count()), 0
+        fresh, deaths = (f"w{number}" for number in itertools.count()), Counter()
         group = Leases(sampler, itertools.islice(fresh, size), held=12, pace=4)
         while not sampler.done:
-            dying = [
-                name
+            dying = {
+                name: "on trial" if batch.record.trial else "before"
                 for name in group.names
                 for batch in group.lender.lease(name).batches[: group.pace]
                 if 77 in sampler.order.samples(batch)
-            ]
+            }
             group.play(dead := dict.fromkeys(dying))
             group.names += itertools.islice(fresh, len(dead))
-            deaths += len(dead)
-        assert deaths <= 12 and len(sampler.state["fatal"]) <= 8, seed
+            deaths.update(dying.values())
+        assert deaths["before"] <= 12 and deaths["on trial"] <= 4, (seed, deaths)
+        assert sampler.state["fatal"] in ([], [77])
 
 
 def test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company():
