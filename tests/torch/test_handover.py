@@ -21,7 +21,8 @@ from tests.torch.schemes.jobs import plain_outer
 from tests.torch.schemes.streaming import Trainer
 from tests.torch.support import Net
 
-LENGTH, WIDTH, BLOCK = 160, 1 << 18, 64
+LENGTH, WIDTH, ROW, MIDDLE = 160, 1 << 18, 256, slice(64, 192)
+"""Each sample has a row, whose middle shares no quantized block with another's."""
 LEAST_MOVE = 0.008
 """Half of one step, at half the outer rate, in a mean of three. No momentum prolongs a move."""
 PLAIN = {"outer": plain_outer}
@@ -45,7 +46,7 @@ def record_moves(replica, model, moves):
             whole = [part[0] for part in replica._synced.tensors.values()]
         else:
             whole = replica._vector.params if isinstance(replica, DiLoCo) else model
-        return torch.cat([*whole]).detach().view(4, -1, BLOCK)[:, :LENGTH].float().mean(2)
+        return torch.cat([*whole]).detach().view(4, -1, ROW)[:, :LENGTH, MIDDLE].float().mean(2)
 
     def recording(update):
         before = weights()
@@ -75,7 +76,7 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
             if make is not DiLoCo and options is after:
                 resumed.append(worker.step)
             for batch in worker.batches(range(LENGTH)):
-                sum(each.view(-1, BLOCK)[batch].sum() for each in model).backward()
+                sum(each.view(-1, ROW)[batch].sum() for each in model).backward()
                 seen.extend(batch.tolist() if worker.commit().used else [])
                 stopped.extend([worker.step] if options is before else [])
                 if len(seen) > 30 and options is before:
