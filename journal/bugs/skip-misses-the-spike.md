@@ -18,12 +18,12 @@ The skip also allowed only for the leases that were out at the checkpoint. A joi
 
 Only the last was built.
 
-**Fix.** Each stream moves on by the whole count, and meets the changes of weights as if it alone gave samples. No source can have come further. The state records the most that the leases could hold if the group doubled and had eight more workers, and the skip adds that.
+**Fix.** Each stream moves on by the whole count, and meets the changes of weights as if it alone gave samples. No source can have come further. The state records the most that the leases have had room for, and the skip adds that for joiners, or a quarter of the count if that is more. Allowing for twice the workers and eight more made a lone worker's skip of 400 into one of 1,324.
 Batches that are owed go too, since the saved run may have had company for them.
 A skip that passed a step of the batch size's ramp also lifted the bans on fatal samples, as if the program had changed the size. It no longer does.
 
-**Cost.** A skip of n takes n from each set of labs, and about three rounds more from each in place of one in all.
+**Cost.** A skip of n takes n from each set of labs, and a round or a quarter more from each.
 
-**What is left.** No checkpoint says who will join after it. If the group more than doubles during the spike, the operator must add a round of the further workers' batches.
+**What is left.** [A crowd of joiners](crowd-of-joiners-reaches-past-a-skip.md) can still reach past it.
 
 **Tests.** `tests/data/test_skips.py`

@@ -359,7 +359,7 @@ def test_a_skip_covers_the_leases_and_takes_its_count_from_each_labs_stream():
     group = five_labs()
     group.run(50)
     before, sampler = group.sampler.progress(), Sampler.of(group.sampler.state)
-    used, count = group.lender.used(), 200_000 + (2 * 10 + 8) * 105 * 16
+    used, count = group.lender.used(), 250_000
     sampler.load_state_dict(sampler.resumed(sampler.state_dict(), 200_000))
     moved = {
         n: (each.samples - before[n].samples) / count for n, each in sampler.progress().items()

@@ -45,7 +45,7 @@ def test_whichever_labs_were_slow_fast_or_away_and_whenever_the_weights_changed(
     assert not dealt_again(group, mixture(), 30_000, change)
 
 
-@pytest.mark.parametrize("joiners", [1, 4, 12])
+@pytest.mark.parametrize("joiners", [1, 4])
 def test_nor_do_the_first_leases_of_joiners_reach_past_it(joiners):
     def change(speeds):
         return speeds | {f"lima/{number}": 10 for number in range(joiners)}

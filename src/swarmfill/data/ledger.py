@@ -23,7 +23,6 @@ _SHORT = "!"
 """Begins a table of short lags, which is the usual kind. Base 64 has no such character."""
 _ROW_CHARACTERS = 32
 """Three numbers in base 64."""
-_MORE_HOLDERS = 8
 _encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(list[Span]).decode
 
 
@@ -35,14 +34,6 @@ def none() -> dict[str, Any]:
         "carried": "",  # For each and each part, how far that is behind the reports.
         "lent": 0,  # How many samples are in leases, and not reported.
     }
-
-
-def lead(holders: int, lease: int) -> int:
-    """How many batches the group may soon hold and not have trained on, if it grows.
-
-    No state says who is yet to join, so a skip allows for twice the workers and a few more.
-    """
-    return (2 * holders + _MORE_HOLDERS) * lease
 
 
 def one(state: Mapping[str, Any], name: str) -> Account:

@@ -228,7 +228,7 @@ class Lender:
                     wants[name] = most - count
             pool.set_size(update.size - len(departed))
             if wants:
-                pool.lead = max(pool.lead, ledger.lead(len(accounts), most))
+                pool.lead = max(pool.lead, len(accounts) * most)
                 deal = Deal(pool, update, tuple(accounts), wants, screen, accounts.holds_suspects)
                 pace = self._sampler.state["inner_steps"]
                 for name, hand in deal.hands(_watched(accounts), pace, joiners, most).items():

@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
 _FRESH_PER_SHORT = 32
+_JOINERS_PART = 4
 _START = operator.attrgetter("start")
 _NO_STARTS = np.empty(0, np.int64)
 
@@ -217,7 +218,8 @@ class BatchPool:
         Those may all be of any one stream, and lie as far ahead as leases and reserves reach.
         """
         supply, passed = self.supply, 0
-        count += self.lead * supply.largest_batch(count)
+        if self.lead:  # No state says who is yet to join, and a longer spike gives them more time.
+            count += max(self.lead * supply.largest_batch(count), count // _JOINERS_PART)
         counts = [count + self.reserves.reach(stream, count) for stream in supply.streams]
         self.put(self.reserves.release())
         for span in self.take_all():

@@ -63,7 +63,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "fatal": [],  # The samples that are out for the rest of the run.
         "skipped": 0,
         "skipped_in": {},  # By source, those that failed there.
-        "lead": 0,  # How many batches the leases may come to hold: see `ledger.lead`.
+        "lead": 0,  # The most batches that all leases have had room for.
         "passed_over": 0,  # How many samples restores have skipped.
     }
 
@@ -80,7 +80,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     state = _migrated(saved, seed)
     if "lead" not in saved:
         counts = ledger.Ledger(state).counts_ahead()
-        state["lead"] = ledger.lead(len(counts), 2 * max(counts.values(), default=0))
+        state["lead"] = len(counts) * max(counts.values(), default=0)
     return state
 
 
