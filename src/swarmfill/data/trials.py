@@ -28,8 +28,6 @@ _STOCK = 6
 """Samples. A trial takes two for its last pair, one for each later round, and one at its end."""
 _MOST_USELESS = 8
 """The search for fillers ends after so many batches whose sources are all in other epochs."""
-_MOST_SHELVED = 1024
-"""Every step reads the parked batches, and an endless run could add one in each epoch."""
 
 
 class Trials:
@@ -84,7 +82,6 @@ class Trials:
                     self._try_again(span, whole_too=True, is_last=True)
                 elif self._is_read_by(span, health.newly_proven):
                     self._try_again(span, whole_too=False)
-        self._limit_shelved()
 
     def _is_read_by(self, span: Span, names: Collection[str]) -> bool:
         pool = self._pool
@@ -202,13 +199,6 @@ class Trials:
             if len(samples) < self._least < pool.supply.batch_size:
                 samples += self._fillers(spare, self._least - len(samples)) or ()
             self._release(spare, samples, Parked.SPARE)
-
-    def _limit_shelved(self) -> None:
-        pool, kinds = self._pool, (Parked.SPARE, Parked.FOR_A_RESTORE)
-        shelved = [span for span in pool.quarantine if span.record.parked in kinds]
-        for span in shelved[:-_MOST_SHELVED]:
-            pool.quarantine.remove(span)
-            pool.skip(pool.order.samples(span), f"since {_MOST_SHELVED} other batches are owed")
 
 
 def _without(samples: Sequence[int], others: Sequence[int]) -> list[int]:
