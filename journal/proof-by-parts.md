@@ -11,10 +11,12 @@ The two pull against each other. One member against two newcomers is either a fl
 
 `worker/checking/trials.py` records two facts, from the updates that a worker applies anyway.
 
-- **Which parts its own `apply` has written and then found right.** A claim is `on_trial` if it rests on any other. The rule gives a root with only such claims no say against a worker that has passed that part. A run's founder has passed every part, since its program is the run's.
+- **Which parts its own `apply` has written and then found right.** A claim names any other that it rests on as `on_trial`. The rule gives a root with only such claims no say against a worker that has passed those parts, unless the parts' roots show that another differs too. A run's founder has passed every part, since its program is the run's.
 - **Which other trainers have been there since each part was last written.** If fewer than two have, no vote would correct this worker's result. Streaming then repeats its arithmetic (`outer/repeating.py`).
 
-So newcomers lose exactly where the senior has checked itself.
+So under streaming, newcomers lose exactly where the senior has checked itself.
+
+At first `on_trial` was a flag. In one of 1,000 fresh seeds, the founder's flip in its plain values then beat six others, which had passed those long before.
 
 ## Options that lost
 
@@ -31,5 +33,6 @@ These were reasoned about, and not built.
 ## What is left
 
 - If no member has passed a part, as when the founder leaves in the first round, the majority decides.
+- In any other state with parts, a flip inside the `apply` of the only member that has passed a part stops the newcomers, which save their states. They used to outvote it. That happened in one of those 1,000 seeds, and the simulator's judge now excuses it, as it does at a newcomer's first update.
 - Holders are not counted among the others, so a lone trainer beside two holders repeats needlessly.
 - A state that does not say which parts an update writes is proven by one update, as before.

@@ -5,11 +5,11 @@ from __future__ import annotations
 import math
 from collections.abc import Mapping
 from types import MappingProxyType
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
-from swarmfill.roots.table import Root
+from swarmfill.roots.table import MAX_PARTS, Root
 
 
 class Lineage(msgspec.Struct, frozen=True, array_like=True):
@@ -45,8 +45,8 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     """If only its plain values have changed at this step, the root that it had before."""
     unseen: bool = False
     """Its trainer has had no batch for this step or the last, so the program has missed a turn."""
-    on_trial: bool = False
-    """Since it `matched`, its `apply` has written a part on which it has never been compared."""
+    on_trial: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_PARTS)] = ()
+    """The part groups that its `apply` has written since it `matched`, and never before."""
 
     def is_untried(self, step: int, proven: bool = False) -> bool:
         """Whether an `apply` that is not known to be the group's has run since the last match."""

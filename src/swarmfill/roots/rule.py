@@ -236,8 +236,15 @@ def _is_outranked(step: int, agreeing: Sequence[Claim], rivals: Sequence[Claim])
         has_pulled = claim.lineage.borrowed and claim.lineage.matched == step
         return claim.proven and not (claim.lineage.on_trial or has_pulled)
 
-    on_trial = any(each.lineage.on_trial for each in agreeing)
-    return on_trial and any(map(is_tried, rivals)) and not any(map(is_tried, agreeing))
+    def explains(claim: Claim, rival: Claim) -> bool:
+        """As far as the parts' roots are known, no part that it has passed differs."""
+        differing = {n for n, root in claim.parts.items() if rival.parts.get(n, root) != root}
+        return differing.issubset(claim.lineage.on_trial)
+
+    on_trial = [each for each in agreeing if each.lineage.on_trial]
+    if not on_trial or any(map(is_tried, agreeing)):
+        return False
+    return any(all(explains(c, rival) for c in on_trial) for rival in filter(is_tried, rivals))
 
 
 def _authors(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:

@@ -179,7 +179,7 @@ def agrees(*_):
 
 def everybody_is_proven(step, root, votes, candidate=rule._candidate):
     proven = (
-        each._replace(proven=True, lineage=msgspec.structs.replace(each.lineage, on_trial=False))
+        each._replace(proven=True, lineage=msgspec.structs.replace(each.lineage, on_trial=()))
         for each in votes
     )
     return candidate(step, root, [*proven])

@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill.lab.simulator.model import Host
-from swarmfill.roots import Seals, rule
+from swarmfill.roots import Lineage, Seals, rule
 from swarmfill.worker.checking.trials import Trials
 from tests.lab.simulator.staging import (
     GUARDED,
@@ -37,6 +37,14 @@ def test_newcomers_that_are_misbuilt_in_one_part_fail_alone(claim, count):
         assert sorted(said("fails")) == [each.name for each in newcomers] and is_clean(world)
 
     assert_needs_its_rule(story, rule, "_is_outranked", lambda *_: False)
+
+
+@pytest.mark.parametrize(("part", "winner"), [(0, b"juniors"), (1, b"juniors"), (2, b"senior")])
+def test_they_still_outvote_a_flip_in_a_part_that_they_have_passed(part, winner):
+    roots, lineage = dict.fromkeys(range(3), b"right"), Lineage(on_trial=(2,))
+    senior = rule.Claim("w0", b"senior", True, parts=roots | {part: b"other"}, seniority=0)
+    juniors = [rule.Claim(name, b"juniors", True, lineage, roots) for name in "ab"]
+    assert rule.weigh(7, [senior, *juniors]).root == winner
 
 
 def flip_in_a_part(world, name):

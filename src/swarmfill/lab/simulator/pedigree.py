@@ -10,6 +10,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from swarmfill.lab.simulator.model import Blocks
 from swarmfill.lab.simulator.observed import Process
 from swarmfill.roots.seals import COMMON
 
@@ -67,6 +68,11 @@ class Pedigrees:
                 seen.matched, seen.proven = step, seen.proven or seen.loaded < step
                 seen.compared |= seen.written
 
+    def may_be_misbuilt(self, worker: Process, rival: Blocks, has_part_roots: bool) -> bool:
+        """Whether all that can be seen to differ is what it has just written for the first time."""
+        compared = self._seen[worker].compared if has_part_roots else ()
+        return self.of(worker).on_trial and all(worker.state[n] == rival[n] for n in compared)
+
     @staticmethod
     def claimed(worker: Process) -> Pedigree:
         said = worker.lineage
@@ -77,6 +83,6 @@ class Pedigrees:
         one_word = said.donor in self._vouchers[worker.name] or not said.donor
         copied = min(said.since - 1, seen.loaded) if one_word else -1
         matched = max(seen.matched, said.matched)
-        on_trial = said.on_trial and not seen.written <= seen.compared
+        on_trial = bool(said.on_trial) and not seen.written <= seen.compared
         proven = seen.proven or worker.proven
         return Pedigree(worker.name, proven, matched, copied, said.donor, on_trial)

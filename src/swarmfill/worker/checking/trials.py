@@ -27,8 +27,8 @@ class Trials:
         """The first step that each other trainer has answered, as far as this worker has seen."""
 
     @property
-    def is_open(self) -> bool:
-        return bool(self._open)
+    def open(self) -> tuple[int, ...]:
+        return tuple(sorted(self._open))
 
     def founded(self) -> None:
         self._passed = None

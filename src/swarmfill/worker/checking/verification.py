@@ -67,7 +67,7 @@ class VerificationStatus:
         compared = self.confirmed or not self._since
         idle = self.idle_since is not None and self._matched > self.idle_since
         known = self._since, self._matched, donor, compared, not self.confirmed
-        return self._check.described(Lineage(*known, idle=idle, on_trial=self.trials.is_open))
+        return self._check.described(Lineage(*known, idle=idle, on_trial=self.trials.open))
 
     @property
     def is_sure(self) -> bool:
