@@ -19,5 +19,5 @@ These options were weighed by reading, and only the last was built.
 and it cannot be preferred.
 
 **Cost.** A Llama of 6.7 billion parameters took 0.08 to 0.09 s of CPU time to build, against 0.04 s under `torch.device("meta")` (three alternating runs, on a busy machine). It took 0.18 s while the random
-initializers still ran on `meta`. Each of 23 architectures of Transformers was built with no real parameter, and with no buffer on `meta`. A parameter that is made with `torch.zeros` or `torch.ones` is written once before it is dropped. A table that is drawn in place, as by `normal_`, has other values than the founder's, so a handover needs `--prefer` for it.
+initializers still ran on `meta`. Each of 23 architectures of Transformers was built with no real parameter, and with no buffer on `meta`. A parameter that is made with `torch.zeros` or `torch.ones` is written once before it is dropped. A draw is known by the global generator having moved, since [a list of names missed most](bugs/building-draws-other-tables.md).
 Writing a weight into a slice of a table raises within `building()`.

@@ -11,12 +11,14 @@ import time
 from pathlib import Path
 
 import pytest
-from torch.optim.lr_scheduler import LinearLR
+import torch
+from torch.optim.lr_scheduler import LambdaLR, LinearLR
 
 from swarmfill import Sampler, Source
 from swarmfill.data.length import expected
 from swarmfill.errors import ConfigError
 from swarmfill.torch.connectors import Swarm
+from swarmfill.torch.connectors.planning import Fit, Plan
 from tests.data.updates import restored, update
 from tests.torch.connectors.tools import BATCH, JOBS, TOOLS, HuggingFace, Labelled, Samples
 from tests.torch.nodes import KILLED, hear, tell
@@ -197,3 +199,15 @@ def test_a_closed_job_that_restores_by_itself_neither_repeats_a_skip_nor_forgets
     assert results == [[KILLED], [None], [None]]
     first, second, third = (int(Path(f"used before {end}").read_text()) for end in ends)
     assert 40 <= first == second and third <= second + BATCH
+
+
+def test_a_scheduler_that_the_program_has_put_in_the_tools_place_stays():
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    own = LambdaLR(optimizer, lambda _: 0.1)
+    sampler = Sampler({"a": Source(16, epochs=1)}, 1, epochs=None, samples=40)
+
+    def remake(steps):
+        return [LambdaLR(optimizer, lambda step: 1 - step / steps)]
+
+    (fit := Fit(Plan(sampler, 1, 1, 40, None), [own], remake)).follow_run()
+    assert (fit.steps, own.lr_lambdas[0](8), optimizer.param_groups[0]["lr"]) == (16, 0.1, 0.1)

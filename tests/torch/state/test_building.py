@@ -27,6 +27,11 @@ class Unusual(nn.Module):
             "derived": self.second.bias.detach() + torch.ones(3),
             "copied": (copied := torch.zeros(3)),
         }
+        tables["filled"] = nn.init.normal_(torch.empty(3))
+        tables["rotation"] = nn.init.orthogonal_(torch.empty(3, 3))
+        tables["like"] = torch.rand_like(tables["computed"])
+        tables["ramp"] = torch.arange(9.0).view(3, 3)
+        tables["ramp"] += torch.randn(3, 3) + torch.rand(1, device="cpu").item()
         copied.copy_(self.second.bias.detach())
         for name, table in tables.items():
             self.register_buffer(name, table, persistent=False)

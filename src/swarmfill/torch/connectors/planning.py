@@ -55,11 +55,15 @@ class Fit:
         plan, before = self._plan, self.steps
         self.samples = length.expected(plan.sampler.shown_state()) or plan.samples
         self.steps = math.ceil(self.samples / plan.samples_per_step)
-        if self.steps != before and self._remake and not self.stretches:
-            for own, made in zip(self._schedulers, self._remake(self.steps), strict=True):
-                own.lr_lambdas = made.lr_lambdas
-                own.last_epoch -= 1
-                step_scheduler(own, math.nan)
+        if self.steps == before or not self._remake or self.stretches:
+            return
+        if _rates(self._remake(before), before) != _rates(self._schedulers, before):
+            self._remake = None  # The program has put its own in the tool's place.
+        made = self._remake(self.steps) if self._remake else self._schedulers
+        for own, new in zip(self._schedulers, made, strict=True):
+            own.lr_lambdas = new.lr_lambdas
+            own.last_epoch -= 1  # Making a scheduler has set the optimizer's rates.
+            step_scheduler(own, math.nan)
 
     def warn_of_other_steps(self) -> None:
         plan = self._plan
@@ -85,3 +89,10 @@ class Fit:
         if plan.epochs and plan.sampler.sources:  # Each of those has epochs of its own.
             return samples * plan.epochs / total, total - samples
         return samples / plan.sampler.length, total - samples
+
+
+def _rates(schedulers: Sequence[Any], steps: int) -> list[float]:
+    """What their functions give early in a run of that length, and all through it."""
+    places = {*range(min(steps, 16)), *range(0, steps, steps // 64 + 1)}
+    functions = (each for one in schedulers for each in getattr(one, "lr_lambdas", ()))
+    return [each(step) for each in functions for step in sorted(places)]

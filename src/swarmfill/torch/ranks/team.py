@@ -84,6 +84,7 @@ class Team:
         self._hooked = self._loaded = self.applied = False
         self.gather, self._take = node.task(self.wholes.gather), node.task(self._take_news)
         self._scatter, self._place = node.task(self.wholes.scatter), node.task(self._place_own)
+        self._align = node.task(self._take_tables)
         self._placed: dict[str, torch.Tensor] = {}
 
     # For a scheme's constructor.
@@ -226,6 +227,20 @@ class Team:
         if needed:
             self.gather()
         return enter()
+
+    def share_tables(self) -> None:
+        """A founder's ranks may each have drawn their own buffers, and rank 0's are the group's."""
+        if self.node.size > 1:
+            first = self.training.state.buffers.state_dict()
+            self._align(tensors.pack({"constant": self._constant_buffers(), "first": first}))
+
+    def _take_tables(self, packed: bytes) -> None:
+        if not self.node.leads:
+            news, buffers = tensors.unpack(packed), self.training.state.buffers
+            for name, values in news["constant"].items():
+                assign(self.weights.replicated[name], values)
+            buffers.load_state_dict(news["first"])
+            buffers.hand_out()
 
     def _restore(self, restore: Callable[[], None]) -> None:
         self.call("restore", lambda _: self.after_gathering(restore, False))

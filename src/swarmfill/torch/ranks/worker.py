@@ -37,7 +37,12 @@ def found(team: Team, enter: Callable[[], Worker]) -> Worker:
 
     def lead() -> Worker:
         team.wholes.require_values()
-        return team.after_gathering(enter, True)
+        worker = team.after_gathering(enter, True)
+        with contextlib.ExitStack() as stack:
+            stack.callback(worker.close)
+            team.share_tables()
+            stack.pop_all()
+        return worker
 
     return RankWorker(Life(team), "found", lead)
 

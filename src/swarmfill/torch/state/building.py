@@ -45,18 +45,40 @@ class _Spreading(TorchFunctionMode):
         kwargs: Mapping[str, Any] | None = None,
     ) -> Any:
         kwargs = kwargs or {}
-        if func in _DRAWS and kwargs.get("generator") is None and kwargs.get("out") is None:
+        if func in _DRAWS and all(kwargs.get(x) is None for x in ("generator", "out", "device")):
             return func(*args, **{**kwargs, "device": "meta"})
         tensors = [each for each in pytree.tree_leaves((args, kwargs)) if torch.is_tensor(each)]
         if tensors and tensors[0].is_meta and func.__name__.endswith(("normal_", "uniform_")):
             return tensors[0]  # On `meta`, PyTorch takes a millisecond to do nothing.
+        written = kwargs.get("out", tensors[0] if tensors and _writes(func) else None)
         if len({each.is_meta for each in tensors}) < 2:
-            return func(*args, **kwargs)
-        written = kwargs.get("out", tensors[0] if _writes(func) else None)
+            is_chosen = func in _DRAWS or (tensors and tensors[0].is_meta)
+            return (
+                func(*args, **kwargs) if is_chosen else _unless_drawn(func, args, kwargs, written)
+            )
+        if func.__name__.endswith("_as") and not tensors[0].is_meta:  # It takes only a form.
+            own, other = tensors
+            return func(own, own.new_empty((), dtype=other.dtype).expand(other.shape))
         if torch.is_tensor(written) and not written.is_meta:
             _blank(written)
         args, kwargs = pytree.tree_map_only(torch.Tensor, lambda t: t.to("meta"), (args, kwargs))
         return func(*args, **kwargs or {})
+
+
+def _unless_drawn(
+    func: Callable[..., Any], args: Sequence[Any], kwargs: Mapping[str, Any], written: object
+) -> Any:
+    """Its result has no values if it has moved the global generator on, however it is named."""
+    before = torch.get_rng_state()
+    result = func(*args, **kwargs)
+    if torch.equal(before, torch.get_rng_state()):
+        return result
+    if isinstance(
+        written := written if written is not None else kwargs.get("tensor"), torch.Tensor
+    ):
+        _blank(written)
+        return result
+    return pytree.tree_map_only(torch.Tensor, lambda each: each.to("meta"), result)
 
 
 def _writes(func: Callable[..., Any]) -> bool:
@@ -66,7 +88,8 @@ def _writes(func: Callable[..., Any]) -> bool:
 
 def _blank(tensor: torch.Tensor) -> None:
     """It stays the same object, since the program may put it in several places."""
-    if tensor._base is not None:
+    base = tensor._base
+    if base is not None and base.numel() != tensor.numel():
         raise RuntimeError(
             "Within building(), a part of a tensor cannot take the values of a weight or of a "
             "random draw. Build this model outside that block."
@@ -76,6 +99,9 @@ def _blank(tensor: torch.Tensor) -> None:
         blank = torch.nn.Parameter(blank, requires_grad=False)
     vars(blank.requires_grad_(tensor.requires_grad)).update(vars(tensor))
     torch.utils.swap_tensors(tensor, blank)  # type: ignore[no-untyped-call]
+    del blank  # It is the view now.
+    if base is not None:
+        _blank(base)
 
 
 def _on_registration(module: torch.nn.Module, name: str, param: torch.nn.Parameter) -> None:
