@@ -8,4 +8,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** Whatever moves the global generator has no values, so the run's buffer is taken, and a plain attribute is refused by name. A draw that names its device is made there, as under `meta`. A view of a whole tensor may take a draw.
 
+The block had also filled each weight that starts as `torch.zeros`, which took 5 GB for a layer of Llama 4. Those now get untouched pages. They still need their addresses for a moment.
+
 **Test.** `tests/torch/state/test_building.py::test_only_what_follows_from_weights_or_their_generator_has_no_values`

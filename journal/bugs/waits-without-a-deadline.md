@@ -12,6 +12,7 @@ A total that too few held when it was proposed had to reach every member that wa
 
 **Fix.** A streaming step has a last deadline, 5 s and three steps' time after its ruling, which is the time after which rests already end. It may then leave any number of offers for a later sync. Those members still receive the total, and two thirds must hold it.
 It goes by their own word that their uplinks cannot keep pace, and only if over a third of the members can, so a group that is slow as a whole blames nobody. A leader hands over even if it cannot rest.
+A step's time counts for the syncs' period at most. At first it was the last step's, so an independent test, by a model, saw the deadline triple with each step that met it: 8, 21 and 63 s.
 Members report who holds a scarce total, and the step is confirmed at two thirds.
 
 **Figures,** simulated among five: the step took 7 to 8 s with two such uplinks, and 20 s with three, of which one was the leader's.

@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
+from swarmfill.group.context import Context
 from swarmfill.group.leader.remedies import Remedies
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
@@ -48,6 +49,19 @@ def test_a_step_ends_although_over_a_third_of_the_uplinks_crawl(crawling, most_s
         world.network.up_gbps |= dict.fromkeys(crawling.split(), gbps)
         world.timeline.run(most_s + 8)
         assert len(world.checker.step_times) > steps + 5 and max(gaps_s(world, steps - 1)) < most_s
+
+
+def test_a_step_that_was_overdue_does_not_put_off_the_next_ones_deadline(monkeypatch):
+    monkeypatch.setattr(Remedies, "_stands_still", lambda *_: False)
+    with run("aaaaa") as world:
+        world.timeline.run(5)
+        steps, gbps = len(world.checker.step_times), fault_table.needed_gbps(world) / 100
+        world.network.up_gbps |= dict.fromkeys(["w3", "w4"], gbps)
+        monkeypatch.setattr(
+            Context, "last_step_s", property(lambda _: 20.0, lambda *_: None), False
+        )
+        world.timeline.run(18)
+        assert len(world.checker.step_times) > steps + 5 and max(gaps_s(world, steps - 1)) < 10
 
 
 def test_the_log_gives_the_reason_for_each_plan(caplog):

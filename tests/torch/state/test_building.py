@@ -2,6 +2,7 @@
 
 import threading
 
+import psutil
 import pytest
 import torch
 from torch import nn
@@ -46,6 +47,15 @@ def test_only_what_follows_from_weights_or_their_generator_has_no_values():
     real, known = Unusual(), {n: each for n, each in model.named_buffers() if not each.is_meta}
     assert list(known) == ["computed", "drawn_alike"]
     assert all(torch.equal(each, getattr(real, name)) for name, each in known.items())
+
+
+def test_a_weight_that_starts_as_zeros_takes_no_memory():
+    process = psutil.Process()
+    with without_weights():
+        before, start = process.memory_info().rss, torch.zeros(1 << 27)
+        assert process.memory_info().rss - before < start.nbytes / 2 and start[5] == 0
+        nn.Module().weight = weight = nn.Parameter(start)
+    assert weight.is_meta
 
 
 def test_a_table_cannot_take_a_weight_in_part():

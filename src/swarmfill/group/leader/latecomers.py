@@ -6,6 +6,7 @@ the updates at its own pace. It is then tried again. See journal/deadlines.md.
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
@@ -126,8 +127,9 @@ class Latecomers:
             return dict.fromkeys(view.slow_links, False)
         return view.slow_links
 
-    def is_stuck(self, waited_s: float) -> bool:
-        return waited_s > _NEEDED_S + 3 * self._context.last_step_s
+    def is_stuck(self, waited_s: float, period_s: float = math.inf) -> bool:
+        """The last step may itself have been stuck, so a step counts for its period at most."""
+        return waited_s > _NEEDED_S + 3 * min(self._context.last_step_s, period_s)
 
     def after_sum(self, step: Lateness) -> dict[str, bool]:
         """The view's next `slow_links`, after a step that has values."""

@@ -16,6 +16,8 @@ from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.overrides import TorchFunctionMode
 from torch.utils import _pytree as pytree
 
+from swarmfill.torch import memory
+
 _DRAWS = torch.rand, torch.randn, torch.randint, torch.randperm
 _thread = threading.local()
 
@@ -47,6 +49,9 @@ class _Spreading(TorchFunctionMode):
         kwargs = kwargs or {}
         if func in _DRAWS and all(kwargs.get(x) is None for x in ("generator", "out", "device")):
             return func(*args, **{**kwargs, "device": "meta"})
+        if func is torch.zeros and kwargs.keys() <= {"dtype"}:  # Most are about to be weights.
+            form = func(*args, **kwargs, device="meta")
+            return memory.zeros(form.shape, form.dtype, torch.get_default_device())
         tensors = [each for each in pytree.tree_leaves((args, kwargs)) if torch.is_tensor(each)]
         if tensors and tensors[0].is_meta and func.__name__.endswith(("normal_", "uniform_")):
             return tensors[0]  # On `meta`, PyTorch takes a millisecond to do nothing.
