@@ -82,8 +82,10 @@ class Client:
             "size": update.size,
             "nonfinite": list(update.nonfinite),
             "nonfinite_ranks": list(update.nonfinite_ranks),
+            "departed": list(update.departed),
             "epoch": sampler.epoch,
             "skipped": sampler.skipped,
+            "owed": sampler.owed,
         }
         update_hash = short_hash(sums, names, weight, facts)
         scope = set(update.scope if self.options.parts else PARTS)

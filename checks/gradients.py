@@ -1,12 +1,9 @@
-"""Which gradients may be used: from a right state, of the run's length, finite, of fresh data."""
+"""Which gradients may be used: from a right state, of the run's length, and finite."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from checks.history import Findings, History, Life
-from checks.model import BATCH, SAMPLES
 
-Batch = tuple[int, ...]
 FAILS_WITH = {
     "apply": "NotReproducible",
     "apply-one-part": "NotReproducible",
@@ -81,39 +78,4 @@ def finiteness(history: History) -> Findings:
                 yield "finite", f"step {step} blames {name} at rank {rank}, which was finite"
 
 
-def batches(history: History, step: int, names: list[str]) -> list[Batch]:
-    return [tuple(found[1]["batch"]) for name in names if (found := history.offer(name, step))]
-
-
-def samples(history: History) -> Findings:
-    """Each sample once an epoch. Only the batches that are still out may lag behind."""
-    uses, failures, skipped = Counter(dict.fromkeys(range(SAMPLES), 0)), Counter[Batch](), 0
-    out = BATCH * max(update["size"] for update in history.updates.values())
-    for step, update in history.updates.items():
-        done = batches(history, step, update["names"])
-        failed = batches(history, step, update["nonfinite"])
-        failures.update(failed)
-        # A batch that failed on one worker alone is kept, so take those tried the longest.
-        for batch in sorted(failed, key=lambda batch: -failures[batch]):
-            if failures[batch] >= 3 and skipped + len(batch) <= update["skipped"]:
-                skipped += len(batch)
-                done.append(batch)
-        if skipped != update["skipped"]:
-            yield "data", f"step {step} gave up samples that had not failed three times"
-            return
-        for batch in done:
-            uses.update(batch)
-            del failures[batch]
-        least, most = min(uses.values()), max(uses.values())
-        if least != update["epoch"]:
-            yield (
-                "data",
-                f"step {step} is in epoch {update['epoch']}, and a sample has {least} uses",
-            )
-            return
-        if sum(count < most - 1 for count in uses.values()) > out:
-            yield "data", f"by step {step} a sample has been used twice in one epoch"
-            return
-
-
-CHECKS = [audits, newcomers, finiteness, samples]
+CHECKS = [audits, newcomers, finiteness]

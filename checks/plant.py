@@ -7,8 +7,10 @@ from pathlib import Path
 
 from checks.commands import FILE
 from checks.history import Files, History, Life, load
+from checks.model import POISON
 from checks.promises import judge, lost_times
 from checks.records import Record
+from checks.samples import batches
 
 Plant = Callable[[History, Life], object]
 
@@ -147,6 +149,47 @@ def give_up(history: History, _: Life) -> None:
     change([r for _, r in history.applies[step]], skipped=99)
 
 
+def poisoned(history: History) -> list[tuple[int, tuple[int, ...]]]:
+    """(step, batch) for each failure of the bad sample, until it is first given up."""
+    last = next(step for step, update in history.updates.items() if update["skipped"])
+    return [
+        (step, batch)
+        for step, update in history.updates.items()
+        for _, batch in batches(history, step, update["nonfinite"])
+        if step <= last and POISON in batch
+    ]
+
+
+def skip_a_neighbor(history: History, _: Life) -> None:
+    """It failed beside the bad sample at least three times, and the counts still add up."""
+    neighbor = next(sample for sample in poisoned(history)[0][1] if sample != POISON)
+    step, offer = next(
+        (step, found[1])
+        for step, update in history.updates.items()
+        for name in update["names"]
+        if (found := history.offer(name, step)) and neighbor in found[1]["batch"]
+    )
+    offer["batch"].remove(neighbor)
+    for record in everybody(history, "apply"):
+        record["skipped"] += record["step"] >= step
+
+
+def skip_after_one_proof(history: History, _: Life) -> None:
+    """As soon as it has failed beside its first filler."""
+    failures = poisoned(history)
+    suspects = set(failures[0][1])
+    first = next(batch for _, batch in failures if suspects.intersection(batch) == {POISON})
+    step = max(step for step, batch in failures if batch == first)
+    for record in everybody(history, "apply"):
+        record["skipped"] = max(record["skipped"], int(record["step"] >= step))
+
+
+def owe_needlessly(history: History, life: Life) -> None:
+    used_offer(history, life)["batch"].pop()
+    for record in everybody(history, "apply"):
+        record.update(owed=record["owed"] + 1, departed=[])
+
+
 def blame(history: History, life: Life) -> None:
     offer = used_offer(history, life)
     applies = [r for _, r in history.applies[offer["step"] + 1]]
@@ -248,6 +291,9 @@ PLANTS: list[tuple[str, str, Plant]] = [
     ("data", "a sample is missed", lambda h, x: used_offer(h, x)["batch"].pop()),
     ("data", "a sample is repeated", repeat_a_sample),
     ("data", "sound samples are given up", give_up),
+    ("data", "a bad sample's sound neighbor is skipped", skip_a_neighbor),
+    ("data", "a sample is skipped after one proof", skip_after_one_proof),
+    ("data", "a missed sample is called owed", owe_needlessly),
     ("stall", "a wrong cause", lambda h, _: h.notes["stall"][0].update(cause="waiting")),
     ("stall", "no names", lambda h, _: h.notes["stall"][0].update(text="Stopped.")),
     ("salvage", "no copy is saved", lambda h, _: last_pull(h).update(code=1, salvage=True)),

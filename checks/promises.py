@@ -7,7 +7,7 @@ from statistics import median
 
 import numpy as np
 
-from checks import gradients, operations
+from checks import gradients, operations, samples
 from checks.history import Findings, History, Life
 from checks.model import short_hash
 from checks.records import Record
@@ -407,6 +407,7 @@ CHECKS = [
     *(states, entries, sequences, one_history, contributions, ghosts),
     *(exits, liveness, speed, flatness, rolling),
     *gradients.CHECKS,
+    *samples.CHECKS,
     *operations.CHECKS,
 ]
 

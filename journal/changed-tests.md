@@ -374,3 +374,18 @@ A whole run had seven. Its log does not name them, but exactly these seven passe
 | `known/test_handovers`, a founder behind NAT | It passes, and has moved to `start/test_carried`. | It holds, and the fleet's judge now asks for a start with no person in one more case. |
 | `test_link_meter`, `outer/lockstep`, the mutant of the sharers | They follow a renamed field or a new argument. | No limit, seed or workload changed. |
 | `assert_equal_states` in `torch/schemes/streaming` | Once the data has ended, plain values are compared only between workers that left at the same step. | It holds, since the empty steps change the books, and the tensors are still compared among all. It is weaker in one way: a worker that left alone at its step has its plain values compared with nobody's. |
+
+## The judge's account of samples, after 25f987ea
+
+[Trials](trials.md) made both tests of `checks/test_judge` fail. A model that did not write them read the failing run's record.
+The product was right. The batch (777, 13, 152, 76) failed, its sound half was used, and sample 13 then failed beside two different fillers.
+Only 13 was skipped, and its neighbors and fillers were each used once. The judge knew only skips of whole batches, and stopped at that step, which also hid the planted miss.
+
+| rule | was | is |
+| --- | --- | --- |
+| A skip | Any batch that had failed three times, with all its samples. | Stricter. One sample, after two batches that each failed three times, on a worker that had trained, and held no other suspect. The proofs are then used up. |
+| An epoch's end | Every sample was used or skipped. | The missing uses may be in `owed`, which the client now records. A new debt needs a trial at that epoch's end. After a worker has departed only the count is judged, since a killed worker's batch may be in no record. |
+| A repeat | More samples lag by two uses than can be out. | The same, but for those that are owed. |
+
+The three old plants are unchanged. Three new ones skip a sound neighbor, skip after one proof, and call a missed sample owed.
+The runs' workload and limits are unchanged.

@@ -1,0 +1,92 @@
+"""The account of the data: in each epoch, a sample is used once, shown to be bad, or owed."""
+
+from collections import Counter, defaultdict
+
+from checks.history import Findings, History
+from checks.model import BATCH, SAMPLES
+
+Batch = tuple[int, ...]
+FAILURES, PROOFS = 3, 2
+
+
+def batches(history: History, step: int, names: list[str]) -> list[tuple[str, Batch]]:
+    offers = ((name, history.offer(name, step)) for name in names)
+    return [(name, tuple(found[1]["batch"])) for name, found in offers if found]
+
+
+class Evidence:
+    """What the failures have shown against each sample since it was last used."""
+
+    def __init__(self) -> None:
+        self._failures = Counter[Batch]()
+        self._sound = set[str]()
+        # A sample's batches that have failed three times, and whether a sound worker confirmed it.
+        self._against: dict[int, dict[Batch, bool]] = defaultdict(dict)
+
+    def used(self, name: str, batch: Batch) -> None:
+        self._sound.add(name)
+        del self._failures[batch]
+        for sample in batch:
+            self._against.pop(sample, None)
+
+    def failed(self, name: str, batch: Batch) -> None:
+        self._failures[batch] += 1
+        for sample in batch if self._failures[batch] >= FAILURES else ():
+            own = self._against[sample]
+            own[batch] = own.get(batch, False) or name in self._sound
+
+    def has_suspect(self, batch: Batch) -> bool:
+        return any(self._against.get(sample) for sample in batch)
+
+    def convict(self) -> int | None:
+        """A sample that has twice failed apart from the other suspects. That uses the proofs up."""
+        for sample, own in self._against.items():
+            tried, proofs = list(own), 0
+            for index, batch in enumerate(tried):
+                suspects = set(batch).intersection(tried[max(index - 1, 0)])
+                proofs += own[batch] and suspects == {sample}
+                if proofs == PROOFS:
+                    for spent in tried[: index + 1]:
+                        del own[spent], self._failures[spent]
+                    return sample
+        return None
+
+
+def account(history: History) -> Findings:
+    """Only the batches that are still out, and the samples that are owed, may lag behind."""
+    uses, evidence = Counter(dict.fromkeys(range(SAMPLES), 0)), Evidence()
+    out = BATCH * max(update["size"] for update in history.updates.values())
+    skipped = epoch = debt = 0
+    has_deaths = has_late_trial = False
+    for step, update in history.updates.items():
+        for name, batch in batches(history, step, update["names"]):
+            evidence.used(name, batch)
+            uses.update(batch)
+        for name, batch in batches(history, step, update["nonfinite"]):
+            evidence.failed(name, batch)
+            if evidence.has_suspect(batch):  # At the epoch's end, its trial may find no filler.
+                left = sum(count <= epoch for count in uses.values())
+                has_late_trial |= left <= 2 * out + update["owed"]
+        has_deaths |= bool(update["departed"])
+        while skipped < update["skipped"] and (bad := evidence.convict()) is not None:
+            skipped += 1
+            uses[bad] += 1
+        is_new, epoch = update["epoch"] > epoch, update["epoch"]
+        least, most = min(uses.values()), max(uses.values())
+        missing = sum(max(epoch - count, 0) for count in uses.values())
+        if skipped != update["skipped"]:
+            wrong = "gave up a sample that had not twice failed apart from the other suspects"
+        elif least > epoch or missing > update["owed"]:
+            wrong = f"is in epoch {epoch} and owes {update['owed']}, and a sample has {least} uses"
+        elif missing > debt and not (has_deaths or has_late_trial):
+            wrong = "owes a sample that could have been used"
+        elif sum(count < most - 1 for count in uses.values()) > out + update["owed"]:
+            wrong = "comes after a sample was used twice in one epoch"
+        else:
+            debt, has_late_trial = missing, has_late_trial and not is_new
+            continue
+        yield "data", f"step {step} {wrong}"
+        return
+
+
+CHECKS = [account]
