@@ -20,4 +20,4 @@ and it cannot be preferred.
 
 **Cost.** A Llama of 6.7 billion parameters took 0.08 to 0.09 s of CPU time to build, against 0.04 s under `torch.device("meta")` (three alternating runs, on a busy machine). It took 0.18 s while the random
 initializers still ran on `meta`. Each of 23 architectures of Transformers was built with no real parameter, and with no buffer on `meta`. A parameter that is made with `torch.zeros` or `torch.ones` is written once before it is dropped. A draw is known by the global generator having moved, since [a list of names missed most](bugs/building-draws-other-tables.md).
-Writing a weight into a slice of a table raises within `building()`.
+The block records the memory that a draw or a weight has reached, and takes the values of every tensor in it when it ends.

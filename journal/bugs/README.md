@@ -81,6 +81,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
 | 3 | [A crowd that came during a large step stopped the run for good](crowd-swamps-the-voters.md) | Fixed |
 | 3 | [A cut left a region out for as long as it lasted, if the voter that reached everybody was slow](slow-mediator-leaves-a-region-out.md) | Fixed |
+| 3 | [A cut stops the steps if the only link to both sides is too narrow for the updates](cut-beside-a-narrow-voter-stops-the-run.md) | Open |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
@@ -94,6 +95,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Fixed |
 | 3 | [A member that was named as slow lost its vote, and two deaths among five then stopped the run](slow-members-cost-two-votes.md) | Fixed |
 | 3 | [A process can hang for good when it frees the sending end of a transfer](freed-outlet-can-hang.md) | Fixed |
+| 3 | [A region behind a cut never asked the slower voter that reached it](region-behind-a-cut-asks-no-slower-voter.md) | Fixed |
 | 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
 | 3 | [A short outage of the whole network slows the syncs for minutes](short-outage-collapses-the-syncs.md) | Open |
@@ -123,6 +125,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
 | 3 | [Each orderly leave began a sum in stripes again](each-leave-begins-the-sum-again.md) | Fixed |
 | 3 | [Hidden heirs with full downlinks did not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Fixed |
+| 3 | [Leavers that stayed for their sum could take the majority with them](leavers-kept-most-votes.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
@@ -242,6 +245,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A joiner accepted a copy that the log had already contradicted](right-copy-is-given-up-unchecked.md) | Fixed |
 | 2 | [A joiner could go on without the only trainer's edit](joiner-trains-during-an-edit.md) | Fixed |
 | 2 | [A joiner ignored a stronger run that answered during its pull](joiner-ignores-a-late-run.md) | Fixed |
+| 2 | [A kill before any standby has pulled an edit stops the run](kill-before-an-edits-pull-stops-the-run.md) | Open |
 | 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
@@ -270,6 +274,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A survivor that came late to a recovery was not compared with the chosen state](late-survivor-is-not-compared.md) | Fixed |
 | 2 | [A swap of a few frozen rows, or of weights on a GPU, could reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
+| 2 | [An edit that no commit has followed dies with its trainer, even if it was saved](edit-with-no-step-dies-with-its-trainer.md) | Open |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
 | 2 | [In about one simulated run in 12,000, flipped bits and other faults defeated the audit](fresh-seeds-fail.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
@@ -287,6 +292,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Two misbuilt newcomers outvoted the only sound member](misbuilt-newcomers-outvote-on-one-part.md) | Fixed |
 | 2 | [Under `Replica` and plain DiLoCo, a flip in one rank's frozen rows was never found](ranks-frozen-rows-were-never-checked.md) | Fixed |
+| 2 | [Under plain DiLoCo, an edit of over ten minutes ties with a waiting joiner](very-long-edit-ties-with-a-joiner.md) | Open |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
@@ -538,6 +544,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Going back lost to a handover if it took long against `founder_wait_s`](slow-going-back-loses-to-the-handover.md) | Fixed |
 | 2 | [Going back to a file with another name did not give up the bad run](kept-file-leaves-the-bad-run-current.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
+| 2 | [Holders that were down restart a handover whose run has gone on and saved elsewhere](holder-that-saw-no-later-run-votes.md) | Open |
 | 2 | [NaN replaced a damaged checkpoint](nan-takes-over-from-a-damaged-checkpoint.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
 | 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
@@ -597,6 +604,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A closed job waited for a person if only a holder had its newest state](closed-job-ignores-its-holders-copy.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
+| 3 | [A fleet waits for a person if its founder is killed with the holders' votes](killed-founder-keeps-the-holders-votes.md) | Open |
 | 3 | [A forced worker in a closed job spun in silence beside another run](forced-worker-spins-beside-another-run.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
@@ -701,6 +709,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
 | 1 | [A broken worker got its lab's sound data skipped](broken-worker-gets-its-labs-data-skipped.md) | Fixed |
+| 1 | [A crowd that joined during a spike reaches past `skip_samples`](crowd-of-joiners-reaches-past-a-skip.md) | Open |
 | 1 | [A fatal sample can end both of a pair before either has a rescue file](pair-is-lent-one-sample-twice.md) | Open |
 | 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
 | 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
@@ -783,6 +792,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A drain's empty commits, and those at the data's end, moved the schedule](idle-commits-move-the-schedule.md) | Fixed |
 | 2 | [A few deaths near an epoch's end stalled every streaming trainer](deaths-stall-the-sampler.md) | Fixed |
 | 2 | [A founder's far too high rate counted in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Fixed |
+| 2 | [A founder's ranks kept the random buffers that each had drawn](founders-ranks-keep-their-own-tables.md) | Fixed |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
 | 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
@@ -829,6 +839,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A streaming joiner with another `padding_idx` stopped the run](other-padding-rows-stop-a-pair.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
+| 2 | [A table that the program builds on `meta` hides a new setting](table-on-meta-hides-a-new-setting.md) | Closed |
 | 2 | [A third party's optimizer that has stepped before, and copies the weights, is zeroed by a reset](used-optimizer-with-copies-is-zeroed.md) | Fixed |
 | 2 | [A very small outage at the end of an epoch passes for bad samples](outage-at-an-epochs-end.md) | Closed |
 | 2 | [A weight that a mask held still got its neighbors' rounding noise](masked-weights-get-noise.md) | Fixed |
@@ -968,6 +979,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A source that was opened to other labs waited for its old lab for ever](opened-source-waits-for-its-old-lab.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
+| 3 | [A worker in a loop of its own waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
 | 3 | [An error in `editing` that every rank caught could end the worker](caught-error-in-an-edit-ends-the-ranks.md) | Fixed |
@@ -980,6 +992,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
+| 3 | [Owed batches pile up in a run of many epochs](owed-batches-pile-up.md) | Open |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Fixed |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Fixed |
@@ -1074,6 +1087,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
+| 2 | [A closed job forgets a skip if it is lost before its next checkpoint](unsaved-skip-is-forgotten.md) | Open |
 | 2 | [A closed job skipped a spike's samples again at each restore](automatic-restore-skips-again.md) | Fixed |
 | 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Closed |
 | 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Closed |
@@ -1126,6 +1140,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A save that a subclass skipped put this run's state in an earlier run's checkpoint](skipped-save-restamps-an-earlier-checkpoint.md) | Fixed |
 | 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
 | 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
+| 2 | [A scheduler that the program had put in the tool's place was replaced](own-scheduler-is-replaced.md) | Fixed |
 | 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
 | 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
 | 2 | [A short cooldown was lost at a resume with more steps](short-cooldown-is-lost-at-a-resume.md) | Fixed |
@@ -1181,6 +1196,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [With `drop_last` and an unreadable sample, a tool's loop went back an epoch](dropped-tail-reopens-an-epoch.md) | Fixed |
 | 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
+| 2 | [Within `building()`, a joiner drew other random tables than the founder](building-draws-other-tables.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
 | 2 | [`Trainer` counted only its own worker's tokens](tokens-seen-are-one-workers.md) | Fixed |
 | 2 | [`Trainer` ignored a callback's `should_epoch_stop`](trainer-ignores-epoch-stop.md) | Fixed |

@@ -6,7 +6,7 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** [The block](../values-on-meta.md) knew a draw by four functions' names, and the founder's weights had moved the generator on.
 
-**Fix.** Whatever moves the global generator has no values, so the run's buffer is taken, and a plain attribute is refused by name. A draw that names its device is made there, as under `meta`. A view of a whole tensor may take a draw.
+**Fix.** Whatever moves the global generator has no values, so the run's buffer is taken, and a plain attribute is refused by name. The block marks memory, and takes the values only when it ends. A first fix swapped single tensors at once. It missed a draw through `.data`, and broke `trunc_normal_`, which reads what it drew.
 
 The block had also filled each weight that starts as `torch.zeros`, which took 5 GB for a layer of Llama 4. Those now get untouched pages. They still need their addresses for a moment.
 

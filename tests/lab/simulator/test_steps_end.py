@@ -128,3 +128,22 @@ def test_leavers_do_not_stay_for_a_long_sum_and_begin_it_again_only_once(caplog)
     assert view(world).step == step and len(plans(caplog)) == 1
     assert view(world).members.keys().isdisjoint(leavers)
     assert all(world.workers[name].sidecar.lane.dead for name in leavers)
+
+
+def test_leavers_that_hold_most_votes_go_at_once_since_their_machines_may():
+    world = in_a_sum(6 << 30)
+    leavers = view(world).voters[-view(world).majority :]
+    for name in leavers:
+        world.leave(name)
+    world.timeline.run(2)
+    assert len({*view(world).voters} - {*leavers}) >= view(world).majority
+
+
+def test_a_region_behind_a_cut_takes_its_updates_from_a_slower_link():
+    hosts = [Host(f"w{n}", at, gbps=2.5 if at == "c" else 10) for n, at in enumerate("aabbc")]
+    with streaming(hosts, 300_000, 11, 0) as world:
+        world.timeline.run(10)
+        world.cut(["w0", "w1"], ["w2", "w3"])
+        world.timeline.run(20)
+        assert world.checker.step_times[-1] > world.timeline.now - 1
+        assert {*world.ledger.contributors[-1][1]} == {*world.workers}

@@ -120,7 +120,9 @@ def test_a_sync_changes_one_part(configs):
 
 def test_the_trainer_goes_on_during_a_sync_for_as_long_as_the_overlap(configs, monkeypatch):
     trainer, release, apply = Trainer(overlap=3), threading.Event(), Passes.step
-    monkeypatch.setattr(Passes, "step", lambda *args: (release.wait(PATIENCE_S), apply(*args))[1])
+    monkeypatch.setattr(
+        Passes, "step", lambda *a, **k: (release.wait(PATIENCE_S), apply(*a, **k))[1]
+    )
     with trainer.replica.found(configs[0]) as worker, ThreadPoolExecutor(1) as pool:
         assert not any(commit.contributors for commit in trainer.run(worker, 3))
         fourth = pool.submit(trainer.step, worker)
@@ -133,7 +135,7 @@ def test_the_trainer_goes_on_during_a_sync_for_as_long_as_the_overlap(configs, m
 def test_a_trainer_that_mostly_waits_for_syncs_is_told_the_remedy(configs, monkeypatch, caplog):
     trainer, apply = Trainer(overlap=0), Passes.step
     monkeypatch.setattr(diloco, "_NOTABLE_WAIT_S", 0.1)
-    monkeypatch.setattr(Passes, "step", lambda *args: (time.sleep(0.2), apply(*args))[1])
+    monkeypatch.setattr(Passes, "step", lambda *a, **k: (time.sleep(0.2), apply(*a, **k))[1])
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 12)
     assert "raise inner_steps" in caplog.text
@@ -373,7 +375,7 @@ def test_a_worker_leaves_a_group_that_has_stopped(configs, monkeypatch):
 
 def test_a_failure_of_the_sync_thread_is_raised_by_commit(configs, monkeypatch):
     trainer = Trainer()
-    monkeypatch.setattr(Passes, "step", lambda *_: 1 / 0)
+    monkeypatch.setattr(Passes, "step", lambda *_, **__: 1 / 0)
     with trainer.replica.found(configs[0]) as worker, pytest.raises(ZeroDivisionError):
         trainer.run(worker, 12)
 

@@ -186,8 +186,8 @@ def test_work_that_misses_a_sum_goes_out_with_the_parts_next_sync(configs, monke
     keep_in_lockstep(monkeypatch, 0)
     make = Offers.make
 
-    def missing_some(self, sync, staged):
-        return make(self, sync, None if self._name == "w1" and sync in (3, 4, 5) else staged)
+    def missing_some(self, sync, staged, *more):
+        return make(self, sync, None if self._name == "w1" and sync in (3, 4, 5) else staged, *more)
 
     monkeypatch.setattr(Offers, "make", missing_some)
     trainers = [Trainer(dealt, overlap=0) for _ in range(2)]

@@ -58,9 +58,26 @@ def test_a_weight_that_starts_as_zeros_takes_no_memory():
     assert weight.is_meta
 
 
-def test_a_table_cannot_take_a_weight_in_part():
-    with without_weights(), pytest.raises(RuntimeError, match="outside that block"):
-        torch.zeros(2, 3)[0].copy_(nn.Linear(3, 3).bias.detach())
+WRITES = {
+    "through data": lambda table: table.data.normal_(),
+    "with rejection": lambda table: nn.init.trunc_normal_(table, a=-0.5, b=0.5),
+    "into a part": lambda table: nn.init.xavier_uniform_(table[:2]),
+    "into a transpose": lambda table: nn.init.orthogonal_(table.T),
+    "by an index": lambda table: table.__setitem__(0, torch.empty(3).uniform_() * 2),
+    "of a weight": lambda table: table[0].copy_(nn.Linear(3, 3).bias.detach()),
+}
+
+
+@pytest.mark.parametrize("how", WRITES)
+def test_a_draw_takes_the_values_of_all_that_shares_its_memory(how):
+    with without_weights():
+        model, start, table = nn.Module(), torch.ones(3, 3), torch.ones(3, 3)
+        row, ramp = table[2], torch.arange(3.0)
+        WRITES[how](start)
+        WRITES[how](table)
+        model.weight, later, ramp = nn.Parameter(start), table + 1, ramp.type_as(table)
+    assert model.weight.is_meta and table.is_meta and row.is_meta and later.is_meta
+    assert ramp.tolist() == [0, 1, 2]
 
 
 def test_another_thread_and_a_later_model_get_their_weights():

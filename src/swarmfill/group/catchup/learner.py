@@ -378,7 +378,8 @@ class Follower:
             if not spare or len(self.suppliers) >= 2 * self._width:
                 break
         asked = [table[at] for at in self.suppliers if at in table and reachable(table[at])]
-        asked = context.with_room(asked) if context.ranked else asked
+        if context.ranked:  # A fast link is no use if it lacks the update too.
+            asked = context.with_room([p for p in asked if p.state.index > view.index] or asked)
         near = [peer for peer in asked if 0 < peer.least_rtt_s < FAR_S and context.is_member(peer)]
         if context.attached:  # Its neighbors may have missed the same update.
             near = [peer for peer in near if peer.state.index > view.index]

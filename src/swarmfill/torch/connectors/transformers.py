@@ -96,7 +96,7 @@ class Trainer(transformers.Trainer):
         model, _ = self._prepare_for_training(plan.steps, loader, None)
         mark_emptied(self._blank_buffers)
         parts = model, self.optimizer, [self.lr_scheduler], plan, remake
-        clip_norm = args.max_grad_norm if args.max_grad_norm > 0 else None
+        clip_norm = max(args.max_grad_norm or 0, 0) or None
         model.zero_grad()
         with self.swarm.training(*parts, clip_norm=clip_norm) as worker:
             began = time.time()
