@@ -56,7 +56,8 @@ def account(history: History) -> Findings:
     """Only the batches that are still out, and the samples that are owed, may lag behind."""
     uses, evidence = Counter(dict.fromkeys(range(SAMPLES), 0)), Evidence()
     out = BATCH * max(update["size"] for update in history.updates.values())
-    skipped = epoch = debt = 0
+    skipped = epoch = 0
+    debt = 0  # What was owed when an epoch last ended during a trial.
     has_deaths = has_late_trial = False
     for step, update in history.updates.items():
         for name, batch in batches(history, step, update["names"]):
@@ -71,19 +72,20 @@ def account(history: History) -> Findings:
         while skipped < update["skipped"] and (bad := evidence.convict()) is not None:
             skipped += 1
             uses[bad] += 1
-        is_new, epoch = update["epoch"] > epoch, update["epoch"]
+        if update["epoch"] > epoch and has_late_trial:
+            debt, has_late_trial = update["owed"], False
+        epoch = update["epoch"]
         least, most = min(uses.values()), max(uses.values())
         missing = sum(max(epoch - count, 0) for count in uses.values())
         if skipped != update["skipped"]:
             wrong = "gave up a sample that had not twice failed apart from the other suspects"
         elif least > epoch or missing > update["owed"]:
             wrong = f"is in epoch {epoch} and owes {update['owed']}, and a sample has {least} uses"
-        elif missing > debt and not (has_deaths or has_late_trial):
+        elif missing > debt and not has_deaths:
             wrong = "owes a sample that could have been used"
         elif sum(count < most - 1 for count in uses.values()) > out + update["owed"]:
             wrong = "comes after a sample was used twice in one epoch"
         else:
-            debt, has_late_trial = missing, has_late_trial and not is_new
             continue
         yield "data", f"step {step} {wrong}"
         return

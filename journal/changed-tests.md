@@ -389,3 +389,6 @@ Only 13 was skipped, and its neighbors and fillers were each used once. The judg
 
 The three old plants are unchanged. Three new ones skip a sound neighbor, skip after one proof, and call a missed sample owed.
 The runs' workload and limits are unchanged.
+
+The recorded run never owes a sample, so the rule was also given 150 seeded runs of the real sampler, with 2 to 11 workers and 3,379 epochs, a third of them with deaths.
+Its first version blamed 33 of them: an owed sample's use in the next epoch hides the debt until that epoch ends. It now blames none, and `checks/test_samples` keeps three such runs.
