@@ -392,3 +392,20 @@ The runs' workload and limits are unchanged.
 
 The recorded run never owes a sample, so the rule was also given 150 seeded runs of the real sampler, with 2 to 11 workers and 3,379 epochs, a third of them with deaths.
 Its first version blamed 33 of them: an owed sample's use in the next epoch hides the debt until that epoch ends. It now blames none, and `checks/test_samples` keeps three such runs.
+
+## After 81ce9419
+
+Models that had not written these changes read their diffs. They did not run the tests.
+
+| test | verdict |
+| --- | --- |
+| The simulator's judge, `Doubt.UNTRIED` and `_require_two` | They are looser, as [proof by parts](proof-by-parts.md) requires. In a job with no roots of parts, any member on trial is left out of the comparison. |
+| The simulator's judge, a misbuilt winner | It is stricter. It takes `on_trial` from the product, so a product that wrongly stayed on trial would switch it off. |
+| `test_self_check`, `everybody_is_proven` | The mutant removes two rules, so it no longer shows that one alone is needed. |
+| `test_slow_links`, one slow link | It is weaker than the fix requires. It no longer checks that a link that cannot bring the updates loses its vote. |
+| A departure during a long update | It no longer checked that a leaver's vote moves soon, which hid [a new bug](bugs/leavers-kept-most-votes.md). That has a test now. |
+| `fault_pairs`, thin uplinks | The fault was made milder, after 9 of 16 stories had failed with the harsh one. The simulator keeps a link booked for up to 31 s after its heal. With a model that heals at once, none of the 16 failed. The model is not mended yet. |
+| `test_names` | It is stricter on buffers, and no longer checks the order of names. |
+| `torch/test_handover` | It gains a count that always runs, and has no outer momentum any more. |
+| `connectors/test_same_steps` | It is stricter on samples and restores. Its plain loader fills a short batch as the connector does, so it is no independent check of that. |
+| `mixed_stories`, `test_bad_data` and `test_quarantine` | Three checks had become weaker than the trials require, and were tightened again. |

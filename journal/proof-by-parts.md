@@ -30,6 +30,19 @@ These were reasoned about, and not built.
 | Repeat while the log names fewer than two other authors of the part. | The log keeps three names. Every worker would repeat in a run's first round, and again after two of those three had gone. |
 | Always repeat. | It doubles the outer step of every worker, where votes already find the flip. |
 
+## How often a flip still wins
+
+The simulator played seeds from 62,000,000 on. A streaming job repeats its outer step, and so has fewer flips than at 81ce9419.
+
+| code | jobs | runs | had a wrong state | excused | in silence |
+| --- | --- | --- | --- | --- | --- |
+| 81ce9419 | streaming | 81 | 29 | 1 | 0 |
+| 81ce9419 | others | 491 | 183 | 32 | 16 |
+| 5d78563e | streaming | 619 | 219 | 9 | 2 |
+| just before 5d78563e | others | 864 | 338 | 55 | 26 |
+
+So the rate of silent flips has not measurably changed. The two silent streaming seeds are 62001118 and 62003082.
+
 ## What is left
 
 - If no member has passed a part, as when the founder leaves in the first round, the majority decides.
