@@ -45,3 +45,4 @@ A plain loop shows its data only after `found`. So the next run does not start u
 because all of the first trainers may fail alike. That costs the holders' join, which moves no bytes unless a setting has changed their layout.
 
 What remains is a founder that is killed outright between its last vote and the holders' admission. Nobody can tell that from a run that is out of reach.
+One that [leaves in order while it waits for them](bugs/preempted-founder-keeps-the-votes.md) keeps the votes too.

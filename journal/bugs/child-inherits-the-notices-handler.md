@@ -8,8 +8,8 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cause.** A pool ends its processes with SIGTERM. They had inherited the handler that only notes a notice of preemption.
 
-**Fix.** A process that is forked while a worker is open gets the default action. The signal is blocked across the fork, since Python drops one that reaches a child before its first line.
+**Fix.** A process that is forked while a worker is open gets the default action if its parent has sent the signal. To do so for any sender [lost the save](notice-kills-a-forked-pool.md). The signal is blocked across the fork, since Python drops one that reaches a child before its first line.
 
-**Cost.** A child that wants a handler must set its own.
+**Cost.** A child that wants to handle its parent's signal must set its own handler.
 
-**Test.** `tests/torch/test_notice.py::test_a_child_does_not_inherit_the_handler_that_is_to_save_the_worker`
+**Test.** `tests/torch/test_notice.py::test_a_child_ends_when_its_parent_terminates_it`

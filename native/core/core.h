@@ -107,6 +107,7 @@ extern unsigned generation; /* One more in a forked child than in its parent. */
 static inline bool is_own(unsigned its_generation) { return its_generation == generation; }
 bool require_own(unsigned its_generation); /* Raises if not. */
 bool watch_forks(void);
+PyObject *let_parent_terminate(PyObject *module, PyObject *unused);
 /* No fork happens while a thread is inside the gate, so it must not block there. */
 void gate_enter(void);
 void gate_leave(void);

@@ -2,6 +2,7 @@
    OpenSSL's that one of them was holding, since the child may use OpenSSL for itself. */
 #include "outlet.h"
 
+#include <signal.h>
 #include <sys/socket.h>
 
 unsigned generation;
@@ -60,4 +61,27 @@ bool watch_forks(void) { return !(errno = pthread_atfork(before_fork, in_parent,
 bool require_own(unsigned its_generation) {
     if (!is_own(its_generation)) PyErr_SetString(PyExc_RuntimeError, "a forked child cannot use its parent's streams");
     return is_own(its_generation);
+}
+
+/* Python tells a handler nothing of the signal's sender. */
+static void (*inherited_handler)(int);
+
+static void on_sigterm(int number, siginfo_t *info, void *context) {
+    if (info->si_pid == getppid()) {
+        signal(number, SIG_DFL);
+        raise(number);
+    } else {
+        inherited_handler(number);
+    }
+}
+
+PyObject *let_parent_terminate(PyObject *module, PyObject *unused) {
+    struct sigaction action;
+    if (sigaction(SIGTERM, NULL, &action)) return PyErr_SetFromErrno(PyExc_OSError);
+    if (action.sa_flags & SA_SIGINFO || action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) Py_RETURN_NONE;
+    inherited_handler = action.sa_handler;
+    action.sa_sigaction = on_sigterm;
+    action.sa_flags |= SA_SIGINFO;
+    if (sigaction(SIGTERM, &action, NULL)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
 }

@@ -40,6 +40,7 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"wait_for_memory", wait_for_memory, METH_VARARGS},
                                   {"delete_if_exit_succeeds", delete_if_exit_succeeds, METH_VARARGS},
                                   {"send_if_exit_succeeds", send_if_exit_succeeds, METH_VARARGS},
+                                  {"let_parent_terminate", let_parent_terminate, METH_NOARGS},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};
 

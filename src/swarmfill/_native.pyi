@@ -151,6 +151,9 @@ def delete_if_exit_succeeds(file: bytes, /) -> None:
 def send_if_exit_succeeds(socket: int, data: bytes, /) -> None:
     """Sends it if this process exits with 0. Without glibc, it sends it now."""
 
+def let_parent_terminate() -> None:
+    """A SIGTERM from the parent ends this process. Any other still goes to Python's handler."""
+
 def prefault(mapping: ReadableBuffer, /) -> None: ...
 
 @final

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 
+import click
 import numpy as np
 import pytest
 
@@ -31,6 +32,14 @@ def save(*arguments, save=handover.save):
 
 handover.save = save
 """
+EDITS = """
+        if os.path.exists("edit"):
+            with worker.editing():
+                state["weights"][0] = -1e9
+                logging.info("is editing")
+                while os.path.exists("edit"):
+                    time.sleep(0.02)
+"""
 
 
 @pytest.fixture
@@ -53,9 +62,9 @@ def start(site, *names, via):
         site.launch(name, neighbors=site.addresses[via], listen=site.addresses[name], **own)
 
 
-def start_handover(site):
+def start_handover(site, *options):
     words = "handover", site.addresses["a"], "--yes", "--wait=0", "--credentials=operator"
-    command = [sys.executable, "-m", "swarmfill", *words]
+    command = [sys.executable, "-m", "swarmfill", *words, *options]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
@@ -76,6 +85,7 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
     )
     result = fleet.run("handover", "a", "--yes")
     step = int(re.search(r"(?s)ended at step (\d+).*even with empty disks", result.stdout)[1])
+    assert result.stdout.count("Draining") == 1
     for name in (*OLD, *HOLDERS):
         assert fleet.jobs[name].wait() == 1
 
@@ -95,6 +105,32 @@ def test_fresh_instances_go_on_from_the_last_step_in_one_run(fleet):
     start(fleet, "r", via="p")
     eventually(lambda: {*HOLDERS} <= {*fleet.members("x")})
     assert len({fleet.status(name)["group"]["run"] for name in (*NEW, *HOLDERS)}) == 1
+
+
+def test_a_command_that_is_stopped_before_it_has_asked_promises_no_handover(fleet, monkeypatch):
+    async def interrupt(_):
+        raise click.Abort
+
+    start_carried(fleet)
+    monkeypatch.setattr(command.Keeping, "until_asked", interrupt)
+    result = fleet.run("handover", "a", "--yes")
+    assert "Aborted" in result.stderr and "goes on" not in result.stdout
+
+
+def test_a_run_does_not_end_before_a_holder_has_its_last_edit(fleet):
+    fleet.program = ["-c", PROGRAM.replace("size=3", "size=1") + EDITS]
+    start(fleet, "a", "p", via="a")
+    eventually(lambda: fleet.run("status", "a").exit_code == 0 and "p" in fleet.members("a"))
+    eventually(lambda: not any(fleet.members("a", "lagging")))
+    (edit := fleet.folder / "a/edit").touch()
+    fleet.logged("a", "is editing")
+    operator = start_handover(fleet, "--drain=0")
+    eventually(lambda: fleet.status("a")["group"]["handover"] == Stage.DRAINED)
+    edit.unlink()
+    assert "Saved by p." in operator.communicate()[0]
+    state = {"steps": np.zeros(1), "weights": np.zeros(1 << 20)}
+    swarmfill.restore(state, next((fleet.folder / "p/kept").rglob("*.safetensors")))
+    assert state["weights"][0] < 0
 
 
 @pytest.mark.parametrize("has_ordered", [False, True])

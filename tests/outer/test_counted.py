@@ -34,4 +34,6 @@ def test_a_drain_waits_for_those_that_were_dropped_in_it_until_they_return():
     assert not awaited(False, departed=("before",))
     assert awaited(True, departed=("a", "b", "left"), farewells={"left": IN_ORDER}) == {"a", "b"}
     assert awaited(True, arrived=("a",)) == {"b"}
+    assert awaited(True, departed=("b", "c"), nonfinite=("b",)) == {"b", "c"}
+    assert awaited(True, nonfinite=("b",)) == {"c"}, "it has returned between two steps"
     assert not awaited(False), "the handover was called off"

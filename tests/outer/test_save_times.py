@@ -117,3 +117,18 @@ def test_only_the_finished_weights_bear_a_runs_last_step(run):
         step, weights = next(itertools.dropwhile(lambda each: each[0] < 22, following))
         assert step == finished()[0] == 22
         assert torch.equal(weights["words.weight"], finished()[1]["words.weight"])
+
+
+def test_the_last_weights_come_once_a_trainer_has_left_with_work_unsent(run):
+    model = Model()
+    optimizer = torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], 0.01)
+    scheme = StreamingDiLoCo(model, optimizer, inner_steps=8, parts=4)
+    with contextlib.closing(swarmfill.follow(run.config("h0", "w0"))) as following:
+        with scheme.found(run.config("w0")) as worker:
+            next(following)
+            while worker.step < 16:
+                model(torch.arange(2) + worker.step).backward()
+                worker.commit()
+        last = scheme.synced()["words.weight"]
+        step = next(at for at, each in following if torch.equal(each["words.weight"], last))
+        assert step == 16

@@ -7,12 +7,15 @@ import dataclasses
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from swarmfill.net.link import Service
 from swarmfill.ops import wire
 from swarmfill.start import notes, rules
 from swarmfill.start.actions import Canvass
 from swarmfill.start.facts import Call, Facts, Sight
 from swarmfill.start.notes import Note
+from swarmfill.start.voting import Voter
 from tests.start.fleet import Fleet, upgrades
 from tests.start.story import crash_at_each_write, play, seeds
 
@@ -98,6 +101,16 @@ def test_a_trainer_that_no_holder_can_dial_gives_up():
 
     assert "p cannot dial this trainer" in str(after_a_day("").error)
     assert isinstance(after_a_day("other#1"), Canvass)
+
+
+@pytest.mark.parametrize("speaks", [b"", b"SF\x10G", Service.GROUP.value])
+def test_a_holder_votes_only_for_a_trainer_whose_run_it_could_join(speaks):
+    run, names = "ab" * 16, ("p", "q", "r")
+    note = Note("copy", run, 9, "a", names, 4, 0, "mean", False, electors=names, is_carried=True)
+    offer = wire.Offer(run, 1, "t:1", is_ready=True, speaks=speaks)
+    voter = Voter.starting("p", replace(note, votes=True), True)
+    voter = voter.asked(wire.AskEmpty(offers=offer), "t", 100.0, 100.0)
+    assert bool(voter.note.voted_for) == bool(voter.nominee) == (speaks == Service.GROUP)
 
 
 class HiddenFounder(Fleet):

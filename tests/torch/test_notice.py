@@ -466,5 +466,25 @@ def ends_its_children(config):
     return {*statuses}, noticed.is_set()
 
 
-def test_a_child_does_not_inherit_the_handler_that_is_to_save_the_worker(lab):
+def test_a_child_ends_when_its_parent_terminates_it(lab):
     assert lab.run(1, ends_its_children, lab.config("a")) == [({-signal.SIGTERM}, True)]
+
+
+def has_a_child_that_is_given_notice(config):
+    job, noticed = Job("replica", "plain"), listen()
+
+    def await_notice():
+        while not noticed.is_set():
+            time.sleep(0.01)
+
+    with job.replica.found(config):
+        multiprocessing.current_process().daemon = False
+        fork = multiprocessing.get_context("fork")
+        (child := fork.Process(target=await_notice)).start()
+        (manager := fork.Process(target=os.kill, args=[child.pid, signal.SIGTERM])).start()
+        manager.join(), child.join()
+    return child.exitcode
+
+
+def test_a_child_outlives_a_notice_from_anybody_else(lab):
+    assert lab.run(1, has_a_child_that_is_given_notice, lab.config("a")) == [0]

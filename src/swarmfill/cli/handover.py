@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 from collections.abc import Collection, Mapping, Sequence
 
 import click
@@ -32,6 +33,7 @@ _CANCELLED = (
     "The handover was cancelled, by an operator or because no holder was left to keep a copy. The "
     "run goes on, so keep its trainers. Try again once `swarmfill status` shows the holders."
 )
+_DRAINING = "Draining. The handover goes on even if this command is stopped."
 _UNCHECKED = "Not reached, so their folders were not checked"
 
 
@@ -110,8 +112,8 @@ def handover(
     if not yes:
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
-    click.echo("Draining. The handover goes on even if this command is stopped.")
     counts = [found[at].cancelled for at in reached.values()]
+    has_sampler = any(_has_sampler(found[at]) for at in reached.values())
     terms = Handover(
         founders,
         drain_s,
@@ -120,6 +122,7 @@ def handover(
         holders=holders,
         trainers_keep=bool(trainers) and all(each.name in saving for each in trainers),
         attempt=max(each or 0 for each in counts),
+        awaits_trainers=bool(trainers) and not has_sampler,
     )
     places = {name: reached[name] for name in (*founders, *holders)}
     asyncio.run(_hand_over(places, credentials, group.run, terms, confirms=None not in counts))
@@ -148,6 +151,11 @@ def _holders(group: GroupStatus, saving: Collection[str]) -> tuple[str, ...]:
     stable = (x for x in group.members if x.stable and x.rank is None and x.name in saving)
     fit = (each for each in stable if not (each.undialable or each.lagging))
     return tuple(each.name for each in sorted(fit, key=lambda x: not x.voter))[:MAX_NAMED]
+
+
+def _has_sampler(status: wire.Status) -> bool:
+    """Only a sampler counts samples. One that has counted none yet costs a drain only time."""
+    return bool(status.report and status.report.meters and status.report.meters.samples_used)
 
 
 def _require_room(
@@ -186,7 +194,8 @@ async def _await_end(
     """Asks several, since any may die meanwhile."""
     assert request.terms
     patience_s, errors = request.terms.drain_s + _LAST_STEP_S, []
-    asks = [wire.ask(at, credentials, request, wire.Message, patience_s) for at in addresses]
+    on_sent = functools.cache(lambda: click.echo(_DRAINING))
+    asks = [wire.ask(x, credentials, request, wire.Message, patience_s, on_sent) for x in addresses]
     tasks = [*map(asyncio.create_task, asks)]
     try:
         for answer in asyncio.as_completed(tasks):

@@ -103,6 +103,8 @@ class Offer(msgspec.Struct, frozen=True):
     """It has restored the copy, and asks for the vote."""
     withdraws: bool = False
     """This start has failed before its run began, and will never found. It returns the vote."""
+    speaks: bytes = b""
+    """Its `Service.GROUP`, since a holder could not join a run of another version."""
 
     def candidacy(self, name: str) -> str:
         return f"{name}#{self.start:x}"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 
+from swarmfill.data.lending import staying
 from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
@@ -17,7 +18,9 @@ class Dropouts:
 
     def hear(self, update: Update, is_draining: bool) -> None:
         dropped = {*update.departed} - update.farewells.keys()
-        self.names = (self.names | dropped) - {*update.arrived} if is_draining else frozenset()
+        # One that returns to a run with no trainer gets its rank between steps, and never arrives.
+        back = {*update.arrived, *staying(update)}
+        self.names = (self.names | dropped) - back if is_draining else frozenset()
         if new := ", ".join(sorted(dropped & self.names)):
             log.warning(
                 "The handover waits for %s to return, for as long as its --drain allows. This run "

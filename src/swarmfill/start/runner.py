@@ -156,7 +156,7 @@ class Runner:
             return False
         if not (facts.offer and facts.offer.run == note.run):
             own = config.advertise or advertised(config.listen, port, config.neighbors)
-            offer = wire.Offer(note.run, secrets.randbits(63), own)
+            offer = wire.Offer(note.run, secrets.randbits(63), own, speaks=Service.GROUP.value)
             self._learn(offer=offer, name=self.credentials.name, failures=())
         self._learn(carried=note, loaded=facts.loaded if facts.carried else None)
         return True

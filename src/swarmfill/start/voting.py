@@ -16,6 +16,7 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from swarmfill.descent import are_related, is_later, line_of
+from swarmfill.net.link import Service
 from swarmfill.ops import wire
 from swarmfill.start.notes import Note
 
@@ -92,7 +93,8 @@ class Voter:
         note = self.note
         is_due = note.is_carried and note.votes and note.is_open and offer.run == note.run
         is_free = self.nominee_at(now_s) in ("", offer.candidacy(asker))
-        return is_due and is_free and now_s >= self.told_at_s + YIELD_S
+        can_join = offer.speaks == Service.GROUP
+        return is_due and is_free and can_join and now_s >= self.told_at_s + YIELD_S
 
     def answered(self, answer: wire.Empty | wire.Candidate, wall_s: float) -> Voter:
         if isinstance(answer, wire.Empty):

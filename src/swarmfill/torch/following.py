@@ -38,7 +38,8 @@ def follow(config: Config) -> Generator[tuple[int, Weights], None, None]:
         def stands_for_its_step(own: _Copy) -> bool:
             """The last step that was trained may be the run's last, and must then lack nothing."""
             while not (own.is_complete or state.outer.trained_to > own.step):
-                is_pending = state.is_pending
+                # What a trainer had not sent when it left will never come.
+                is_pending = state.is_pending and holder.rest.alone_at is None
                 if state.version != own.version:
                     return state.outer.trained_to > own.step
                 if not is_pending:

@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable
 from types import FrameType
 
-from swarmfill import shortage
+from swarmfill import _native, shortage
 from swarmfill.errors import SwarmfillError
 
 WAIT_S = 5.0
@@ -172,11 +172,18 @@ def _after_fork() -> None:
 
 
 def _in_child() -> None:
-    """The handler is there to save the worker. A pool ends its processes with this signal."""
-    if _open and callable(signal.getsignal(signal.SIGTERM)):
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    """A pool ends its processes with this signal, but they must outlive a notice to the whole job.
+
+    The program may be waiting for one of them, and would then never reach its save.
+    """
+    was_open = bool(_open)
     _open.clear()
-    _after_fork()
+    try:
+        if was_open and callable(handler := signal.getsignal(signal.SIGTERM)):
+            signal.signal(signal.SIGTERM, handler.own if isinstance(handler, _Handler) else handler)
+            _native.let_parent_terminate()
+    finally:
+        _after_fork()
 
 
 os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_in_child)

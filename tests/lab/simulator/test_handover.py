@@ -186,6 +186,21 @@ def test_holders_end_a_handover_whose_trainers_have_gone(saved, seed):
     assert saved.keys() == {*"pqr"} and not view(world).handover.founders
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("pause_s", [25, 1000])
+def test_holders_wait_for_dropped_trainers_whose_work_cannot_be_dealt_again(saved, seed, pause_s):
+    world, terms = carried("pqr", seed)
+    world.run_until(lambda: {*view(world).voters} == {*"pqr"}, "the holders get no votes")
+    drain(world, replace(terms, drain_s=60, awaits_trainers=True))
+    for name in "w0", "w1":
+        world.pause(name, pause_s)
+    world.timeline.run(24)
+    assert view(world).stage is Stage.DRAINING and not view(world).ranked
+    world.timeline.run(60)
+    assert_ended(world, saved)
+    assert saved.keys() == {*"pqr", *(("w0", "w1") if pause_s < 60 else ())}
+
+
 @pytest.mark.parametrize(("holders", "wait_s"), [("pq", 3), ("p", 20)])
 def test_the_next_run_waits_for_most_of_the_holders_but_not_for_ever(monkeypatch, holders, wait_s):
     def found(life, terms, found=Life.found):

@@ -56,6 +56,7 @@ def test_each_of_its_steps_reaches_each_weight_once(configs, of_its_offer, preci
         counted = 0
         while counted < 3 * PARTS:
             counted += worker.name in step(0.0).contributors
+        assert all(each.used for each in commits)
         assert lost and worker.statistics().reloads == 1
         (synced,) = replica.synced().values()
     assert torch.allclose(synced, torch.full_like(synced, steps), atol=0.3)

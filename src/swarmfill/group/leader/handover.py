@@ -27,6 +27,7 @@ class Closing:
         self._context, self._roots = context, roots
         self._asked: Handover | None = None
         self._draining_since: float | None = None
+        self._edited_at = -1
 
     def ask(self, handover: Handover) -> None:
         view = self._context.view
@@ -39,6 +40,8 @@ class Closing:
     ) -> Handover | None:
         """What the next record must say, if the handover can move on."""
         view, now = self._context.view, self._context.clock.now
+        if selection and selection.audit_result and selection.audit_result.unedited:
+            self._edited_at = view.step
         asked = self._asked if self._asked and view.awaits(self._asked) else None
         if not (handover := view.handover):
             self._draining_since = None
@@ -52,10 +55,13 @@ class Closing:
             return replace(handover, stage=Stage.NONE)
         if handover.stage is Stage.DRAINING:
             self._draining_since = self._draining_since or now
-            is_over = asked or not view.ranked or now - self._draining_since > handover.drain_s
+            is_deserted = not (view.ranked or handover.awaits_trainers)
+            is_over = asked or is_deserted or now - self._draining_since > handover.drain_s
             return replace(handover, stage=Stage.DRAINED) if is_over else None
         heard = self._roots.root_reports() if carriers else {}
         live = [x for x in carriers if x in heard and not heard[x].disputes and x not in going]
+        if view.step > self._edited_at:  # A report from before an edit is of a copy that must pull.
+            live = [x for x in live if heard[x].step > self._edited_at]
         if carriers and not live:  # They are about to be heard, or else to go.
             return None
         staying = [*dict.fromkeys((*live, *(x for x in carriers if x not in going)))][:_CARRIERS]
@@ -70,6 +76,8 @@ class Closing:
         """With the trainers that hold it. Any doubt is dealt with by an ordinary step first."""
         view, result = self._context.view, selection and selection.audit_result
         if not (selection and result and result.root) or result.against:
+            return b"", []
+        if result.unedited:  # Only a step has the holders pull an edit.
             return b"", []
         names = (view.slots[rank] for rank in bits.ranks(givers & ~selection.outvoted))
         sound = [name for name in names if name in view.ranked]

@@ -522,7 +522,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         last = after.last or before.last
         contributors = last.contributors if last else ()
         reloaded = before.reloaded or after.reloaded  # A reload can also end inside `save`.
-        return Commit(self.step_of(self._core), used and not reloaded, contributors, reloaded)
+        is_dropped = any(each.reloaded and not each.keeps_work for each in (before, after))
+        return Commit(self.step_of(self._core), used and not is_dropped, contributors, reloaded)
 
     def _noted(self, news: News[torch.Tensor]) -> News[torch.Tensor]:
         """Keeps what the program can ask for."""
