@@ -391,7 +391,8 @@ The three old plants are unchanged. Three new ones skip a sound neighbor, skip a
 The runs' workload and limits are unchanged.
 
 The recorded run never owes a sample, so the rule was also given 150 seeded runs of the real sampler, with 2 to 11 workers and 3,379 epochs, a third of them with deaths.
-Its first version blamed 33 of them: an owed sample's use in the next epoch hides the debt until that epoch ends. It now blames none, and `checks/test_samples` keeps three such runs.
+Its first version blamed at least 33 of them: an owed sample's use in the next epoch hides the debt until that epoch ends. It now blames none, and `checks/test_samples` keeps three such runs.
+A supervised run of 105 s, with 17 epochs, 14 departures and 4 samples owed at its end, passed too, and all six plants were caught in it.
 
 ## After 81ce9419
 
