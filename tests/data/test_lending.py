@@ -74,7 +74,7 @@ def test_a_sample_that_always_fails_costs_at_most_one_other():
     sampler = Sampler(503, 4)
     used = play(sampler, 0, fails=lambda batch: 7 in batch, churn=0)
     assert 7 not in used and set(used.values()) == {1}
-    assert (503 - len(used), sampler.skipped, sampler.owed) in [(1, 1, 0), (2, 0, 2)]
+    assert (503 - len(used), sampler.skipped, sampler.owed) == (2, 0, 2)
 
 
 def test_a_sample_that_kills_its_workers_is_given_up():

@@ -85,6 +85,7 @@ def test_a_sample_that_hangs_its_trainers_is_held_back_for_as_long_as_they_hang(
     for _ in range(300):
         group.play(dict.fromkeys(group.hung & {*group.names}), lambda batch: 1234 in batch)
     assert (len(group.hung), group.sampler.done, unused(group)) == (3, True, 2)
+    assert (group.sampler.skipped, group.sampler.owed) == (0, 2)
 
 
 @pytest.mark.parametrize("raises", [True, False])
@@ -444,6 +445,10 @@ def test_an_owed_sample_that_stalls_before_it_kills_costs_few_workers_in_all(see
                 deaths += 1
             group.play()
     assert group.sampler.done and deaths == 3 and not group.sampler.skipped
+    parked = [span for span in group.sampler.open_pool().quarantine if span.record.parked]
+    assert any(
+        span.record.owed and batch[0] in group.sampler.order.samples(span) for span in parked
+    )
 
 
 def test_a_founders_own_batches_count_the_samples_that_they_left_out():
@@ -524,7 +529,9 @@ def test_the_copies_of_a_silently_fatal_sample_in_short_epochs_do_not_excuse_eac
             group.names += itertools.islice(fresh, len(dead))
             deaths.update(dying.values())
         assert deaths["before"] <= 12 and deaths["on trial"] <= 4, (seed, deaths)
-        assert sampler.state["fatal"] in ([], [77])
+        left = map(sampler.order.samples, sampler.open_pool().quarantine)
+        assert not sampler.state["fatal"] and sum(77 in each for each in left) == 6
+        assert not sampler.skipped and sampler.owed <= 12
 
 
 def test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company():
@@ -587,9 +594,12 @@ def test_company_never_gets_an_owed_batch_of_one_sample(seed):
 
 
 def test_bad_batches_at_the_end_of_the_data_are_settled_after_a_few_failures():
-    sampler, bad = Sampler(1203, 8), set(range(0, 1203, 93))
+    sampler, bad, seen = Sampler(1203, 8), set(range(0, 1203, 93)), set()
     for _ in range(200):  # The sound batches take 76 steps.
         failed = [rank for rank in range(2) if bad & {*sampler.batch(rank, 2)}]
         used = [rank for rank in range(2) if rank not in failed]
+        seen.update(*(sampler.batch(rank, 2) for rank in used))
         sampler.advance(update(2, used, failed), applied=bool(used))
-    assert sampler.done and len(bad) <= sampler.skipped + sampler.owed <= 2 * len(bad)
+    assert sampler.done and (sampler.skipped, sampler.owed) == (len(bad) - 1, 3)
+    left = map(sampler.order.samples, sampler.open_pool().quarantine)
+    assert seen.union(bad, *left) == {*range(1203)}

@@ -93,9 +93,8 @@ def test_a_deadly_sample_costs_few_workers_and_only_its_own_batch():
         group.speeds |= {f"{name}+": group.speeds[name] for name in dead}
         group.run(1, dead)
         deaths += len(dead)
-    assert deaths <= 7 and group.sampler.skipped + group.sampler.owed == 2 == 60_000 - len(
-        {*group.seen}
-    )
+    assert deaths <= 7 and len({*group.seen}) == 60_000 - 2
+    assert (group.sampler.skipped, group.sampler.owed) == (0, 2)
 
 
 @pytest.mark.parametrize("samples", [None, 60_001])

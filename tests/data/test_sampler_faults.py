@@ -133,11 +133,11 @@ def test_most_workers_being_broken_costs_no_sample(inner_steps):
 @pytest.mark.parametrize("word", ["nan", "overflow", "spoils"])
 def test_a_batch_that_is_never_finite_is_narrowed_down(inner_steps, word):
     group = Group(Sampler(1001, 16, inner_steps=inner_steps, shuffle=False), 3)
-    assert group.finish(lambda _, batch: word if 77 in batch else None) in (
-        [(0, 77)],
-        [(0, 76), (0, 77)],
-    )
-    assert group.sampler.skipped == (not group.sampler.owed)
+    missed = group.finish(lambda _, batch: word if 77 in batch else None)
+    if (word, inner_steps) == ("nan", 1):
+        assert (missed, group.sampler.skipped, group.sampler.owed) == ([(0, 77)], 1, 0)
+    else:  # These take longer, so no filler is left for the last pair.
+        assert (missed, group.sampler.skipped, group.sampler.owed) == ([(0, 76), (0, 77)], 0, 2)
 
 
 @pytest.mark.parametrize("seed", range(40))

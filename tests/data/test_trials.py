@@ -1,5 +1,7 @@
 """A sample is given up only if it has failed apart from the other suspects, on a sound worker."""
 
+import random
+
 import pytest
 
 from swarmfill import Sampler, Source
@@ -135,3 +137,60 @@ def test_a_lone_witness_gets_a_sole_suspect_apart_from_the_suspects_of_the_commo
     web, own = Source(600, weight=4, epochs=40), Source(1000, weight=1, labs=["oslo"])
     fleet = Fleet(Sampler({"web": web, "own": own}, 2, shuffle=False), NAMES, held=40, pace=5)
     assert fleet.finish(on("dies", ("own", 300)))[1] == 1 and fleet.deaths <= 8
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("word", "count"), [("nan", 60), ("dies", 6)])
+def test_the_many_fillers_of_a_full_batch_convict_no_sound_sample(word, count, seed):
+    length = 6400 if word == "nan" else 25_600
+    bad = {*random.Random(seed).sample(range(6400), count)}
+    fleet = Fleet(Sampler(length, 32, shuffle=False), "abcd", held=2)
+    used, skipped, owed = fleet.finish(on(word, *(("data", index) for index in bad)))
+    order, left = fleet.sampler.order, fleet.sampler.open_pool().take_all()
+    kept = {index for *_, index in fleet.seen}.union(*map(order.samples, left))
+    assert {*range(length)} - kept <= bad and skipped and used + skipped + owed == length
+    assert fleet.sizes == {32} or word == "dies"
+
+
+@pytest.mark.parametrize("size", [8, 4])
+@pytest.mark.parametrize("word", ["nan", "dies"])
+def test_a_suspect_that_waits_for_its_fillers_outlasts_a_restore(word, size):
+    fleet, fate = Fleet(Sampler(8000, 8, shuffle=False), "abcd", held=2), on(word, ("data", 77))
+    while not any(span.record.control for span in fleet.sampler.open_pool().quarantine):
+        fleet.play(fate)
+        assert fleet.step < 1000
+    later = fleet.restored(Sampler(8000, size, shuffle=False), "wxyz")
+    used, skipped, owed = later.finish(fate)
+    assert skipped == 1 and used + owed == 7999 and 1 not in later.sizes
+
+
+@pytest.mark.parametrize("old", [None, Source(400, weight=0)], ids=["dropped", "weightless"])
+def test_a_last_try_does_not_wait_for_a_source_that_will_never_end_its_epoch(old):
+    def sampler(old):
+        return Sampler({"web": Source(400, weight=1), "old": old}, 8, epochs=None, shuffle=False)
+
+    def fate(_, batch):
+        return [at for at, own in zip(batch, batch.located, strict=True) if own == ("old", 7)]
+
+    fleet = Fleet(sampler(Source(400, weight=1)), "ab", held=2)
+    while not fleet.sampler.state["aside"]:
+        fleet.play(fate)
+    later = fleet.restored(sampler(old), "cd")
+    for _ in range(100):
+        later.play(fate)
+    assert later.sampler.epoch >= 2 and all(later.seen["web", 0, at] == 1 for at in range(400))
+
+
+def test_one_sources_bad_sample_does_not_use_up_the_tries_of_another_sources_samples():
+    sources = {"web": Source(2400, weight=1), "wiki": Source(400, weight=1, epochs=6)}
+    fleet, tries = Fleet(Sampler(sources, 8, shuffle=False), "ab", held=2), []
+
+    def fate(_, batch):
+        if ("wiki", 7) not in batch.located or batch.epochs["wiki"]:
+            return None
+        tries.append(fleet.step)
+        if len(tries) == 3:  # A few of the other source's samples are away for this one read.
+            return [at for at, (name, _) in zip(batch, batch.located, strict=True) if name == "web"]
+        return [batch[batch.located.index(("wiki", 7))]]
+
+    assert fleet.finish(fate) == (4799, 1, 0)

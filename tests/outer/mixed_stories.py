@@ -18,7 +18,7 @@ LABS = "oslo", "lima", "pune"
 
 class MixedStory(Story):
     def __init__(self, seed):
-        self.sources, self.lab = {}, None
+        self.sources, self.lab, self.skipped_to = {}, None, 0
         super().__init__(seed)
         self.mishaps += [MixedStory.lose_a_lab] * (self.dice.random() < 0.5)
 
@@ -69,6 +69,8 @@ class MixedStory(Story):
         skip = self.dice.choice([0, 0, 0, self.dice.randint(1, 30)])
         self.seen["skips"] += bool(skip)
         super().restore(checkpoint, schedule, sampler, skip=skip)
+        if skip:  # Only that may pass the run's `samples`.
+            self.skipped_to = max(self.skipped_to, dealt_in(self.state.sampler.state))
         self._check_epoch(0)
 
     def _names(self):
@@ -131,7 +133,7 @@ class MixedStory(Story):
             if last_weight and dealt < (self.samples or math.inf):
                 wanted = source.epochs or self.epochs
                 assert progress[name].epochs >= wanted - 0.5 / source.length - 1e-9, "it ends early"
-        assert dealt - sampler.state["passed_over"] <= (self.samples or dealt), "it ends late"
+        assert dealt <= max(self.samples or dealt, self.skipped_to), "it ends late"
         self.seen["given up"] += bool(sampler.state["skipped"])
 
 

@@ -20,18 +20,33 @@ PUT_OFF_STEPS = 1024
 
 def set_aside(batch: Span, order: SampleOrder, shown: Collection[int]) -> Span:
     """Until the sources of the samples that failed have each ended their present epoch."""
+    stops = {at: order.epoch_stop(batch, at) for at in _slots(batch, order, shown)}
+    awaits = tuple(sorted((dict(batch.record.awaits) | stops).items()))
+    return batch.noting(aside=True, awaits=awaits)
+
+
+def waited_for_others(batch: Span, order: SampleOrder, shown: Collection[int]) -> bool:
+    """Whether it is back for its last try, and has failed on a source that it did not wait for."""
+    waited = {slot for slot, _ in batch.record.awaits}
+    return bool(waited and not batch.record.owed and _slots(batch, order, shown) - waited)
+
+
+def _slots(batch: Span, order: SampleOrder, shown: Collection[int]) -> set[int]:
     samples = order.samples(batch)
     failed = (a for a, b in zip(samples, order.shown(samples), strict=True) if b in shown)
-    slots = sorted({order.catalog.located(sample)[0] for sample in failed})
-    return batch.noting(aside=True, awaits=tuple((at, order.epoch_stop(batch, at)) for at in slots))
+    return {order.catalog.located(sample)[0] for sample in failed}
 
 
 @functools.lru_cache(1 << 13)
-def due_at(text: str, phase: Phase, lap: int) -> float:
-    """The step at which it returns, while its stream is in that lap. It is 0 for an ended epoch."""
+def due_at(text: str, phase: Phase, lap: int, ended: frozenset[int]) -> float:
+    """The step at which it returns, while its stream is in that lap. It is 0 for an ended epoch.
+
+    The `ended` sources give no more samples, so their epochs are over too.
+    """
     span, reached = spans.from_text(text), _reached(phase, lap)
     record = span.record
-    if span.start < lap and all(reached.get(at, stop) >= stop for at, stop in record.awaits):
+    are_over = (at in ended or reached.get(at, stop) >= stop for at, stop in record.awaits)
+    if span.start < lap and all(are_over):
         return 0
     return record.put_off or math.inf
 

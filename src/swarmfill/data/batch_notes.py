@@ -9,7 +9,7 @@ from typing import NamedTuple
 _MARK = b"\xba\x7c\xe1\x9d\xf5\xc8"
 """So long that no note of the program's own has it by chance."""
 _ENTRY = struct.Struct(f"<{len(_MARK)}sI?B")
-_MAX_SAMPLES = 255
+_MAX_SAMPLES, _MAX_UNREAD = 255, 4
 _TOO_MANY = (1 << 64) - 1
 """No sample has this index. It stands for more than a note can name."""
 _PUT_OFF = 1 << 63
@@ -25,6 +25,11 @@ class Note(NamedTuple):
     """Those that it blames, if it can tell."""
 
     @property
+    def unread(self) -> tuple[int, ...]:
+        """Some of the samples for which it puts the batch off."""
+        return tuple(at for at in self.samples if at < _PUT_OFF)[:_MAX_UNREAD]
+
+    @property
     def put_off_at(self) -> int:
         """0 unless the worker took its failed reads for an outage."""
         return max((at - _PUT_OFF for at in self.samples if _PUT_OFF < at < _TOO_MANY), default=0)
@@ -32,7 +37,7 @@ class Note(NamedTuple):
 
 def putting_off(samples: Sequence[int], wall_clock_s: float) -> list[int]:
     """What a note names in place of these samples, if their storage may only be away."""
-    return [*samples[:1], _PUT_OFF + max(int(wall_clock_s), 1)]
+    return [*samples[:_MAX_UNREAD], _PUT_OFF + max(int(wall_clock_s), 1)]
 
 
 def encode_note(inner_step: int, faulty: bool, samples: Sequence[int]) -> bytes:

@@ -28,6 +28,7 @@ _MAX_BARRED, _MAX_BARRED_EPOCHS = 1024, 8
 """No fresh batch is dealt while so many wait for other batches' verdicts."""
 _FRESH_PER_SHORT = 32
 _JOINERS_PART = 4
+_MAY_LAST = Parked.FOR_A_JOINER, Parked.FOR_ITS_FILLERS
 _START = operator.attrgetter("start")
 _NO_STARTS = np.empty(0, np.int64)
 
@@ -129,15 +130,17 @@ class BatchPool:
         texts, dues = self._aside[stream], [0.0] * len(self._aside[stream])
         if self.has_fresh(stream):
             phase, lap = self.supply.present(stream), self.order.lap(self.supply.nexts[stream])[0]
-            dues = [aside.due_at(text, phase, lap) for text in texts]
+            ended = self.supply.ended(stream)
+            dues = [aside.due_at(text, phase, lap, ended) for text in texts]
         too_many, self._aside[stream] = dues.count(math.inf) - aside.MOST, []
         for text, due in zip(texts, dues, strict=True):
             if due <= self.step or (too_many > 0 and due == math.inf):
                 too_many -= due == math.inf
                 span = spans.from_text(text)
                 urgent = span.record.urgent or bool(span.record.put_off and not due)
+                awaits = () if span.record.put_off else span.record.awaits
                 self.quarantine.append(
-                    span.noting(aside=False, awaits=(), put_off=0, urgent=urgent)
+                    span.noting(aside=False, awaits=awaits, put_off=0, urgent=urgent)
                 )
             else:
                 self._aside[stream].append(text)
@@ -464,7 +467,7 @@ class BatchPool:
             stuck = set[int]()
             for span in sorted((s for s in self._dangerous if s.record.owed), key=_START):
                 own = self.order.suspects(span)
-                if span.record.parked == Parked.FOR_A_JOINER or not stuck.isdisjoint(own):
+                if span.record.parked in _MAY_LAST or not stuck.isdisjoint(own):
                     self._stuck.append(span)
                     stuck.update(own)
 

@@ -218,7 +218,9 @@ def _stretches(found: Iterable[Span], pool: BatchPool) -> list[Span]:
     for batch in sorted(batches, key=lambda each: each.start):
         old, last = batch.record, joined[-1] if joined else None
         new = batch.with_record(Record(old.without, old.only, owed=old.owed))
-        if old.spared:  # The last worker still does not get it.
+        if old.control:  # Its next trial fills it up to the new size.
+            new = batch
+        elif old.spared:  # The last worker still does not get it.
             new = new.noting(lost=1, spared=True, raised=old.raised)
         elif batch.is_spare or (old.parked == Parked.STOCK and old.only):
             new = new.noting(parked=Parked.REST)

@@ -42,6 +42,8 @@ class Batch(list[int]):
     """How often workers have already blamed it."""
     failing_since = 0
     """For adapters: when a worker put it off for an outage, in seconds since the epoch, or 0."""
+    unread: Sequence[int] = ()
+    """For adapters: some samples that failed in that outage."""
     is_urgent = False
     """For adapters: it cannot be put off again."""
     _names: Sequence[str] = (PLAIN,)
@@ -442,4 +444,5 @@ def _indices(batch: Span | None, order: SampleOrder) -> Batch:
         len(batch.record.faults),
     )
     indices.failing_since, indices.is_urgent = batch.record.failing_since, batch.record.urgent
+    indices.unread = batch.record.unread
     return indices

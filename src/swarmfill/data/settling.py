@@ -64,6 +64,8 @@ class Settlement:
         if not believed:
             pool.put(piece for piece, _ in failed)
             return used
+        for piece in used:
+            self._trials.settled(piece, is_sound=True)
         if used:
             pool.health.note_success(name)
         elif starts := [piece.start for piece, _ in failed if not piece.record.shown]:
@@ -72,7 +74,9 @@ class Settlement:
         for piece, note in failed:
             size = self._witnesses(piece)
             batch, convicted = pool.health.count_failure(piece, name, note, size)
-            if convicted:
+            if convicted and aside.waited_for_others(batch, pool.order, note.samples):
+                pool.put([aside.set_aside(batch, pool.order, note.samples)])
+            elif convicted:
                 self._convict(batch, name, note, note is not failure or suspects <= 1)
             elif note.samples and len(batch.record.faults) == quarantine.MAX_FAULTS - 1:
                 is_owed = batch.record.owed
@@ -156,7 +160,7 @@ class Settlement:
         return span
 
     def _put_off(self, batch: Span, note: Note) -> Span:
-        batch = batch.noting(failing_since=batch.record.failing_since or note.put_off_at)
+        batch = batch.noting(failing_since=note.put_off_at, unread=note.unread)
         if batch.record.owed:
             return batch.noting(urgent=True)
         batch = aside.set_aside(batch, self._pool.order, note.samples)
@@ -167,6 +171,7 @@ class Settlement:
         pool, record = self._pool, batch.record
         samples = pool.order.samples(batch)
         pool.health.verdicts += 1
+        self._trials.settled(batch, is_sound=False)
         pairs = zip(samples, pool.order.shown(samples), strict=True)
         if named := [index for index, shown in pairs if shown in note.samples]:
             pool.skip(named, f"which failed on {' and '.join(record.workers)}")

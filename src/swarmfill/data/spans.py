@@ -37,6 +37,8 @@ class Parked(enum.IntEnum):
     """The same, once no more were found."""
     STOCK = 7
     """It is sound, and is kept to fill the trial that a suspect may come to need."""
+    FOR_ITS_FILLERS = 8
+    """It is a sole suspect, and the batch that has its last fillers without it is being tried."""
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -60,6 +62,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How often it has failed enough with a sole suspect."""
     proofs: int = 0
     """How many of those times were on a sound worker, and apart from other suspects."""
+    control: tuple[int, ...] = ()
+    """The fillers that it last failed among, if it has been parked without them."""
     retried: bool = False
     """After its deaths, it has had its try at its epoch's end."""
 
@@ -83,11 +87,14 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     aside: bool = False
     """It could not be read, and its next try waits for its epoch's end, in case of an outage."""
     awaits: tuple[tuple[int, int], ...] = ()
-    """The slots of the sources that failed, and the positions at which those epochs end."""
+    """The slots of the sources that failed, and the positions at which those epochs end. It
+    keeps them for its last try."""
     put_off: int = 0
     """The step at which it returns, if it is aside with no blame since an outage was likely."""
     failing_since: int = 0
-    """When it was first put off, in seconds of that worker's wall clock."""
+    """When it was first put off in its last outage, in seconds of that worker's wall clock."""
+    unread: tuple[int, ...] = ()
+    """Some samples that failed then, as the program knows them. They show when that outage ends."""
     urgent: bool = False
     """It was put off until its epoch's end, so now its worker must wait for the storage."""
 

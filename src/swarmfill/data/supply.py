@@ -176,6 +176,18 @@ class Supply:
         each = (self.present(at).reached(self.nexts[at] - self.reserved[at]) for at in self.streams)
         return {slot: position for own in each for slot, position in own.items()}
 
+    def ended(self, stream: int) -> frozenset[int]:
+        """The slots of its sources that were dropped, are used up, or have no weight to come."""
+        count, phase, found = self.count_in_force, self.present(stream), set[int]()
+        for slot, first, share in zip(phase.slots, phase.firsts, phase.counts, strict=True):
+            if not share:
+                source = self.catalog.sources[slot]
+                coming = (weight for _, weight in source.weights[stage_at(source.weights, count) :])
+                end = source.end(self._state["epochs"])
+                if source.dropped or not any(coming) or (end is not None and first >= end):
+                    found.add(slot)
+        return frozenset(found)
+
     @property
     def count_in_force(self) -> int:
         """The count of samples whose weights apply. See `_plan`."""

@@ -48,8 +48,7 @@ class Trials:
         is_sound = name in pool.health.proven and not pool.health.looks_broken(name)
         if not (is_sound or record.shown):
             return self._park(batch, Parked.FOR_A_SUCCESS, "failed where nothing succeeds")
-        why = f"which failed on {' and '.join(record.workers)}"
-        if left := self._unless_proven(batch, is_sound and is_apart, why):
+        if left := self._unless_proven(batch, is_sound and is_apart):
             if pieces := self._narrowed(left):
                 return pool.put(pieces)
             self._park(left, Parked.FOR_A_RESTORE, "failed, and no other is left to fill a trial")
@@ -62,9 +61,24 @@ class Trials:
 
     def died(self, span: Span) -> None:
         """So many workers have died on these batches that no more may, unless others come."""
-        why = f"for the rest of the run, since {span.record.lost} workers died on them"
-        if left := self._unless_proven(span, span.record.apart, why):
+        self.settled(span, is_sound=False)
+        if left := self._unless_proven(span, span.record.apart):
             self._park(left.noting(spared=True), Parked.FOR_A_JOINER, "may have ended workers")
+
+    def settled(self, batch: Span, is_sound: bool) -> None:
+        """It was trained on, or has failed enough. It may have the fillers of a sole suspect."""
+        pool = self._pool
+        for span in list(pool.quarantine) if batch.record.only and batch.record.owed else ():
+            record = span.record
+            if record.parked != Parked.FOR_ITS_FILLERS or span.start != batch.start:
+                continue
+            if tried := {*record.control}.intersection(pool.order.samples(batch)):
+                pool.quarantine.remove(span)
+                if is_sound and len(tried) == len(record.control):
+                    self._give_up(span)
+                else:
+                    until = Parked.FOR_A_JOINER if record.lost else Parked.DUE
+                    pool.put([span.noting(parked=until)])
 
     def wake(self) -> None:
         """Ends a step. The parked batches whose time has come are tried again."""
@@ -100,7 +114,10 @@ class Trials:
         whole = woken.with_record(quarantine.of_trial(woken.record))
         proofs = 0 if record.fillers else record.proofs  # The same fillers give no second one.
         whole = whole.noting(only=record.only, fillers=record.fillers, proofs=proofs)
-        if record.lost and not (record.apart or record.trial):
+        if record.control:  # It is a single sample, and so needs new fillers.
+            until = Parked.FOR_A_JOINER if record.lost else Parked.FOR_A_RESTORE
+            pool.put(self._narrowed(woken) or [woken.noting(parked=until)])
+        elif record.lost and not (record.apart or record.trial):
             pool.put(whole.batches())  # The culprit may be any batch of the lease.
         elif record.lost and (pieces := self._narrowed(woken)):
             pool.put(pieces)
@@ -110,7 +127,7 @@ class Trials:
         else:
             pool.put([span])
 
-    def _unless_proven(self, span: Span, is_proof: bool, why: str) -> Span | None:
+    def _unless_proven(self, span: Span, is_proof: bool) -> Span | None:
         """Gives up its sole suspect if that is now proven bad, or else gives the batch."""
         pool, record = self._pool, span.record
         samples, suspects = pool.order.samples(span), pool.order.suspects(span)
@@ -118,11 +135,28 @@ class Trials:
             return span
         if (proofs := record.proofs + is_proof) < _PROOFS:
             return span.noting(proofs=proofs, rounds=record.rounds + 1)
-        pool.skip(suspects, why)
-        if record.lost:  # For the later epochs too, or it would cost as many workers in each.
-            pool.banned = pool.banned.union(suspects)
-        self._release(span, _without(samples, suspects))
+        if len(fillers := _without(samples, suspects)) <= 1:
+            self._give_up(span)
+            self._release(span, fillers)
+            return None
+        # Among so many, a bad one can be in both proofs. So they must succeed without the suspect.
+        span = span.noting(rounds=record.rounds + 1)
+        if not (stand_in := self._fillers(span, 1)):
+            return span
+        control = Record(only=(*fillers, *stand_in), owed=True)
+        sole = span.noting(only=tuple(suspects), fillers=0, control=tuple(fillers), owed=True)
+        sole = sole.noting(parked=Parked.FOR_ITS_FILLERS, spared=record.lost > 0)
+        pool.put([replace(sole, size=1), Span(span.start, len(control.only), noted=control)])
         return None
+
+    def _give_up(self, span: Span) -> None:
+        pool, record, suspects = self._pool, span.record, self._pool.order.suspects(span)
+        if record.lost:  # For the later epochs too, or it would cost as many workers in each.
+            why = f"for the rest of the run, since {record.lost} workers died on them"
+            pool.banned = pool.banned.union(suspects)
+        else:
+            why = f"which failed on {' and '.join(record.workers)}"
+        pool.skip(suspects, why)
 
     def _narrowed(self, batch: Span) -> list[Span]:
         """Its suspects in two halves, or the sole one among other fillers. None if that fails."""

@@ -71,7 +71,9 @@ def test_overflows_of_the_first_scale_cost_no_sample(configs, inner_steps, size)
 
 @schemes
 def test_an_unreadable_sample_costs_no_worker_and_no_other_sample(configs, inner_steps, caplog):
-    assert run(configs, [job(inner_steps) for _ in range(3)], Samples(bad=[7])) == [7]
+    members = [job(inner_steps) for _ in range(3)]
+    assert run(configs, members, Samples(bad=[7])) == [7]
+    assert {(each[1].sampler.skipped, each[1].sampler.owed) for each in members} == {(1, 0)}
     assert "sample 7 cannot be decoded" in caplog.text
 
 
