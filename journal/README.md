@@ -284,6 +284,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [What the fixes since 22d16f27 cost the real job](cost-since-22d16f27.md). The real job is no slower, but a join of 300 MB takes a fifth longer, for a cause that was not traced.
 - [What the fixes since 87b1b0e9 cost a join](cost-since-87b1b0e9.md). Joins and steps are no slower, but the worst small join may cost the group 50 ms more.
 - [The timings of release 0.6.0](last-timings.md). Joins are quicker than at 87b1b0e9, but work counts later after membership, and slow members rest after a start. It lists the targets that were not timed again.
+- [What the fixes since 81ce9419 cost the real job](cost-since-81ce9419.md). Steps are no slower, and a prepared join takes about 45 ms longer after its pull.
 
 ### Tests and source
 

@@ -396,6 +396,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A former run's ruin took the name while the live run was slow](paused-run-lets-ruin-replace-file.md) | Fixed |
 | 1 | [A former run's worker that had been frozen passed for the newest, and its ruin took the name](frozen-leftover-passes-for-newest.md) | Fixed |
 | 1 | [A founder that was replaced during its restore still founded](replaced-founder-founds-after-its-restore.md) | Fixed |
+| 1 | [A handover that met a declared edit ended the run before any holder had the edit](handover-ends-at-an-edit.md) | Fixed |
 | 1 | [A holder that returned restarted a handover whose run had gone on and saved](returning-holder-restarts-a-passed-step.md) | Fixed |
 | 1 | [A holder that was stopped saved an old step, and exited with 0](stopped-holder-saves-a-stale-step.md) | Fixed |
 | 1 | [A holder with a slow clock never replaced the checkpoint](holders-checkpoints-never-take-over.md) | Fixed |
@@ -428,6 +429,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [An unattended restart chose between two different states by chance](restart-settles-a-tie-by-chance.md) | Fixed |
 | 1 | [Fifteen seconds without threads end every member](thread-limit-ends-every-member.md) | Fixed |
 | 1 | [Going back in a bucket went too far](going-back-in-a-bucket-goes-too-far.md) | Fixed |
+| 1 | [Holders elected a trainer of the old release, whose run they could not join](holders-elect-another-releases-trainer.md) | Fixed |
 | 1 | [Holders founded a second run from a handover that the operator had given up](holders-undo-going-back.md) | Fixed |
 | 1 | [Holders gave a revoked pool the handover's copy, and voted for it](revoked-pool-gets-the-handovers-copy.md) | Fixed |
 | 1 | [Holders that restarted together never found their live run](restarted-holders-never-find-their-run.md) | Fixed |
@@ -453,6 +455,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
 | 1 | [`follow` never yielded a finished run's weights](follow-misses-the-final-weights.md) | Fixed |
+| 1 | [`follow` never yielded the last weights of a run that ended at a step](follow-withholds-the-last-step.md) | Fixed |
 | 1 | [`handover` reported success when nobody could keep a copy](handover-succeeds-with-no-copy.md) | Fixed |
 | 1 | [`mend` put frozen weights from before a declared edit into a later step](mend-undoes-an-edit.md) | Fixed |
 | 1 | [`pull` deleted the last confirmed checkpoint, got no room, and saved nothing](confirmed-file-deleted-in-vain.md) | Fixed |
@@ -581,6 +584,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
 | 2 | [Without a `handover_folder`, a crash just after going back brought the later checkpoint back](crash-just-after-going-back.md) | Fixed |
 | 2 | [Without file locks, two writers of a handover's note could erase a vote](note-is-unlocked-without-flock.md) | Fixed |
+| 2 | [`handover` said that it would go on without the command, before it had asked anybody](handover-says-draining-before-it-asks.md) | Fixed |
 | 2 | [`pull` saved two unproven survivors' newer step, and not the one that the jurors held](unconfirmed-pair-displaces-the-jurors.md) | Fixed |
 | 2 | [`recover` passes over a survivor between two runs that holds the same step](recover-passes-over-an-equal-copy.md) | Fixed |
 | 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
@@ -609,6 +613,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
 | 3 | [A founder that failed at once spent the holders' votes, and the fleet waited for a person](failed-founder-spends-the-holders-votes.md) | Fixed |
+| 3 | [A founder that is preempted before the holders have joined it keeps their votes](preempted-founder-keeps-the-votes.md) | Open |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
 | 3 | [A handover replaced a worker's neighbors for life](handover-forgets-the-neighbors.md) | Fixed |
 | 3 | [A handover that lost its trainers never ended, and could not be cancelled](handover-waits-for-lost-trainers.md) | Fixed |
@@ -732,6 +737,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A roll-back in one process kept the later rate and moments](rollback-keeps-later-rate.md) | Fixed |
 | 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
 | 1 | [A sample that stalled its trainer and then killed it ended every worker](stalling-sample-ends-every-worker.md) | Fixed |
+| 1 | [A second outage skips the batches that the first put off](second-outage-skips-put-off-batches.md) | Fixed |
 | 1 | [A wild worker ruined the model as soon as it was left alone](held-worker-is-released-when-alone.md) | Fixed |
 | 1 | [A wild worker that came after all trainers had gone ruined the model](lone-wild-replacement-is-its-own-median.md) | Fixed |
 | 1 | [A worker that started during an outage gave up sound samples](newcomer-skips-data-in-an-outage.md) | Fixed |
@@ -740,6 +746,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
 | 1 | [An inner optimizer's master weights undid every sync](master-weights-undo-every-sync.md) | Fixed |
 | 1 | [An outage behind a cache was taken for bad samples](cached-outage-skips-data.md) | Fixed |
+| 1 | [Bad fillers convict sound samples](bad-fillers-convict-sound-samples.md) | Fixed |
+| 1 | [Beside holders, a drain ended once its last trainer was dropped, and lost all unsent work](holders-end-a-drain-without-paused-trainers.md) | Fixed |
 | 1 | [Master weights in one flat vector undid every sync](flat-master-weights-undo-every-sync.md) | Fixed |
 | 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
 | 1 | [One failed read split the ranks' random numbers](failed-read-splits-the-ranks-generators.md) | Fixed |
@@ -790,6 +798,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
 | 2 | [A declared edit of an averaged frozen vector reached the group a round late](edit-of-an-averaged-parameter-comes-late.md) | Fixed |
 | 2 | [A drain's empty commits, and those at the data's end, moved the schedule](idle-commits-move-the-schedule.md) | Fixed |
+| 2 | [A dropped source stops the count of epochs](dropped-source-stops-the-epoch-count.md) | Fixed |
 | 2 | [A few deaths near an epoch's end stalled every streaming trainer](deaths-stall-the-sampler.md) | Fixed |
 | 2 | [A founder's far too high rate counted in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Fixed |
 | 2 | [A founder's ranks kept the random buffers that each had drawn](founders-ranks-keep-their-own-tables.md) | Fixed |
@@ -855,6 +864,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A wrong rate passed in a parameter group that did not have the highest](wrong-rate-in-a-lower-group.md) | Fixed |
 | 2 | [After a SIGTERM that the program had survived, any later stall ended `batches`](answered-notice-ends-batches-at-a-later-stall.md) | Fixed |
 | 2 | [After a notice that was survived, the next did not reach the other ranks](second-notice-stays-with-one-rank.md) | Fixed |
+| 2 | [After a pull, `commit` said `used=False` of a step that was kept](kept-step-is-called-unused.md) | Fixed |
 | 2 | [After a restore with other `inner_steps`, their multiples lay in mid-round](new-round-length-ends-mid-round.md) | Fixed |
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
 | 2 | [After a second `found` in one process, the DiLoCos saved only beside the checkpoint](second-found-never-takes-the-checkpoint.md) | Fixed |
@@ -883,10 +893,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [If most workers have a far too low rate, the sound one is held back](low-majority-holds-back-the-sound.md) | Fixed |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Fixed |
+| 2 | [Many bad samples in full batches leave many sound ones owed](full-batches-leave-much-owed.md) | Open |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
 | 2 | [One bad sample made a short outage last five minutes, and hid the next](bad-sample-prolongs-an-outage.md) | Fixed |
 | 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
+| 2 | [One source's bad sample uses up the tries of another's samples](last-try-convicts-another-sources-samples.md) | Fixed |
 | 2 | [One trained row for padding let the other tables' rows move](one-padding-row-moves-the-others.md) | Fixed |
 | 2 | [One unreadable sample of a slow data set got its workers dropped](probes-get-the-worker-dropped.md) | Fixed |
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Fixed |
@@ -981,6 +993,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [A worker in a loop of its own waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
+| 3 | [After an outage, workers wait for bad samples](ended-outage-waits-on-bad-samples.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
 | 3 | [An error in `editing` that every rank caught could end the worker](caught-error-in-an-edit-ends-the-ranks.md) | Fixed |
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
@@ -1053,6 +1066,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
 | 1 | [A notice that had also killed an evaluation's loader saved nothing](error-after-a-notice-saves-nothing.md) | Fixed |
+| 1 | [A notice to the whole job killed a forked pool, so the program hung and saved nothing](notice-kills-a-forked-pool.md) | Fixed |
 | 1 | [A paused writer woke, and deleted the run's last checkpoint](paused-writer-deletes-newer.md) | Fixed |
 | 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
 | 1 | [A resume with another `size` trained at a rate of 0](resized-resume-trains-at-rate-zero.md) | Fixed |

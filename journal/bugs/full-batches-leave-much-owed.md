@@ -1,6 +1,6 @@
 # Many bad samples in full batches leave many sound ones owed
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 2. Open.
 
 **Found by** an independent test, by a model.
 

@@ -104,7 +104,8 @@ def _tensors_in(tree: object) -> list[torch.Tensor]:
 def _memory_of(tree: object) -> set[StorageWeakRef]:
     real = [each for each in _tensors_in(tree) if not each.is_meta]
     plain = [each for each in real if type(each) in PLAIN and each.layout is torch.strided]
-    return {StorageWeakRef(each.untyped_storage()) for each in plain}
+    storages = (each.untyped_storage() for each in plain)
+    return {StorageWeakRef(each) for each in storages}  # type: ignore[no-untyped-call]
 
 
 def _on_meta(tensor: torch.Tensor) -> torch.Tensor:
