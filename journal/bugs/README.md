@@ -661,6 +661,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [With a standard stream closed, `doctor`, `pull` and a repairing worker aborted](closed-stdin-aborts-in-libuv.md) | Fixed |
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
 | 3 | [`follow` raised a bare `WorkerClosed` at a handover](follow-misses-the-handover.md) | Fixed |
+| 3 | [`handover` began an endless drain among holders of 81ce9419](old-holders-drain-for-ever.md) | Fixed |
 | 3 | [`handover` ended a run whose undialable instances could never vote](handover-of-hidden-instances.md) | Fixed |
 | 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
 | 3 | [`pull` named a file that it had itself moved away](pull-retires-its-own-copy.md) | Fixed |

@@ -7,6 +7,7 @@ import subprocess
 import sys
 
 import click
+import msgspec
 import numpy as np
 import pytest
 
@@ -245,3 +246,18 @@ def test_instances_that_cannot_be_reached_need_holders_like_any_others(fleet, mo
     monkeypatch.setattr(command, "survey", without_instances)
     refused = fleet.run("handover", "p", "--yes")
     assert refused.exit_code == 1 and "is an instance of a pool" in refused.stderr
+
+
+def test_holders_of_0_6_0_are_not_asked_to_end_a_run_that_has_no_trainer(fleet, monkeypatch):
+    async def as_0_6_0(*arguments, survey=command.survey):
+        found = await survey(*arguments)
+        return {at: msgspec.structs.replace(each, cancelled=None) for at, each in found.items()}
+
+    start_carried(fleet)
+    for name in OLD:
+        fleet.jobs[name].terminate()
+    eventually(lambda: [*fleet.members("p")] == ["p"])
+    monkeypatch.setattr(command, "survey", as_0_6_0)
+    said = fleet.run("handover", "p", "--yes")
+    assert said.exit_code and "Start a trainer" in said.output
+    assert "handover" not in (fleet.folder / "p/log").read_text()

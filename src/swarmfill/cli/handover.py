@@ -33,6 +33,10 @@ _CANCELLED = (
     "The handover was cancelled, by an operator or because no holder was left to keep a copy. The "
     "run goes on, so keep its trainers. Try again once `swarmfill status` shows the holders."
 )
+_NEEDS_A_TRAINER = (
+    "A run of release 0.6.0 cannot end while it has only holders. Start a trainer of that release, "
+    "and try again. Nothing was changed."
+)
 _DRAINING = "Draining. The handover goes on even if this command is stopped."
 _UNCHECKED = "Not reached, so their folders were not checked"
 
@@ -107,12 +111,14 @@ def handover(
         who = f"{founder} is not a" if founder else "There is no"
         raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")
     founders = tuple(dict.fromkeys(filter(None, (founder, *fit))))[:MAX_NAMED]
+    counts = [found[at].cancelled for at in reached.values()]
+    if None in counts and not trainers:
+        raise SwarmfillError(_NEEDS_A_TRAINER)
     if unchecked := [each.name for each in trainers if each.name not in reached]:
         click.echo(f"{_UNCHECKED}: {', '.join(unchecked)}")
     if not yes:
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     _require_room(asked, asked, credentials, wire.HandOver(group.run, enlists=True))
-    counts = [found[at].cancelled for at in reached.values()]
     has_sampler = any(_has_sampler(found[at]) for at in reached.values())
     terms = Handover(
         founders,
