@@ -172,6 +172,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A sound member can rest for up to 20 s beside a joiner whose streams fail](member-rests-beside-a-failing-joiner.md) | Open |
 | 4 | [A sound member rested because it could not dial an owner behind another NAT](hidden-owner-keeps-its-stripes.md) | Fixed |
 | 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
+| 4 | [A standby uses a whole core while every other member is dead](standby-redials-the-dead.md) | Open |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
