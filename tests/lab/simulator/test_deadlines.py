@@ -12,7 +12,7 @@ from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits
 from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.events import Handover, Stage
-from swarmfill.group.leader import deadlines, detours, remedies
+from swarmfill.group.leader import deadlines, detours, remedies, routes
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.handover import Closing
@@ -144,7 +144,7 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
 
     # That over a third would be muted is a second guard.
     monkeypatch.setattr(Detours, "muted", lambda self, more=(): [] if more else muted(self))
-    assert_needs_its_rule(story, remedies, "_SLOW_SHARE", 0)
+    assert_needs_its_rule(story, routes, "_SLOW_SHARE", 0)
 
 
 def test_a_member_whose_streams_always_seem_lost_does_not_void_every_sum():
@@ -221,7 +221,7 @@ def test_a_route_that_is_slow_is_gone_round_and_everybody_counts(monkeypatch):
             assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
             assert last_syncs(world, 1) == [{*world.workers}]
 
-    assert_needs_its_rule(story, remedies, "_SLOW_MEMBERS", 99)
+    assert_needs_its_rule(story, routes, "_SLOW_MEMBERS", 99)
 
 
 def test_nobody_else_is_blamed_for_slow_links_and_a_death():
