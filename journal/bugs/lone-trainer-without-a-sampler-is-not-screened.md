@@ -17,6 +17,6 @@ These other designs were reasoned about, and not built.
 | Clip the offer and hold the trainer, as in company | A sync with only clipped offers changes no weight, and those that have left outvote a held trainer. A new rate would stop the run for good. |
 | Let the dropped size excuse every part for a round | A second wild step in that round would count. Now it does only if it first shows in the very part that was dropped. |
 
-**Cost.** A rare sound sample, or a jump of the rate beyond eight times, costs a lone trainer its unsent work, and up to a further round if every part must confirm it. A fault that lasts confirms itself, as it does with a sampler. A run that never had two trainers is still not checked.
+**Cost.** A sample of [over 512 times the usual gradient](lone-trainer-drops-a-large-batch.md), or a jump of the rate beyond eight times, costs a lone trainer its unsent work, and up to a further round if every part must confirm it. A fault that lasts confirms itself, as it does with a sampler. A run that never had two trainers is still not checked.
 
 **Tests.** Those named `test_without_a_sampler_…` in `tests/outer/test_lone_trainers.py`, and `tests/torch/schemes/test_rates.py::test_without_a_sampler_it_confirms_an_outsized_offer_with_its_next`.

@@ -17,7 +17,7 @@ Without a sampler, a sound offer over that size is clipped, and the rest of it i
 | --- | --- |
 | A mistyped rate that is declared as meant, or that the loop sets by hand | The same rate, meant. |
 | A flipped live weight | The program's own write through `.data`. |
-| A fault without a sampler, or a second one [on the batch that is being checked](held-batch-excuses-another-spike.md) | A rare sample with that gradient. A lone worker [drops such an offer](lone-trainer-without-a-sampler-is-not-screened.md), and a fault that lasts confirms itself. |
+| A fault without a sampler, or a second one [on the batch that is being checked](held-batch-excuses-another-spike.md) | A rare sample with that gradient. A lone worker [drops such an offer](lone-trainer-without-a-sampler-is-not-screened.md) beyond [512 times the usual gradient](lone-trainer-drops-a-large-batch.md), and a fault that lasts confirms itself. |
 | A wild worker that makes a run's first offers while the others' first steps take over 10 s | A sound one beside trainers that hang, which must not stop the run. |
 
 **What was tried.**

@@ -109,7 +109,9 @@ class Player:
         self.borrower.step()
         self._tries += 1
         self.group.furthest = max(self.group.furthest, self.books.step + 1)
-        self.books.trained(span, size and Work(1, 1.0, 1), size or 0.0)
+        self.books.trained(
+            span, size and Work(1, 1.0, 1), *self.group.gradient_and_rate(size or 0.0)
+        )
         return size is not None
 
     def _finish(self, header, resting=False):
@@ -338,6 +340,9 @@ class Group:
     def step_size(self, player, batch):
         """How far a step moves each weight. None if its gradient is not finite."""
         return 1
+
+    def gradient_and_rate(self, step_size):
+        return step_size, 1.0
 
     def check_step(self, player):
         assert player.steps == sorted(player.steps), "the program's step went back"

@@ -177,3 +177,32 @@ def test_without_a_sampler_a_warm_up_loses_nothing(schedule):
 def test_without_a_sampler_a_second_wild_step_in_the_same_round_stays_out_too():
     added = Unsampled(24, 1, 1).squares_added(lambda step: 50_000 if step in (2, 9) else 1, 3)
     assert max(added) < 1000
+
+
+@each_schedule
+@pytest.mark.parametrize("factor", [20, 60, 500])
+def test_without_a_sampler_a_rare_large_batch_loses_nothing(schedule, factor):
+    group = Unsampled(*schedule)
+    group.squares_added(lambda step: factor if step % 60 == 3 else 1, rounds=20)
+    trained = group.players["a"].trained
+    group.squares_added(lambda _: 1, rounds=2)
+    assert not trained & ~group.in_every_weight()
+
+
+@each_schedule
+@pytest.mark.parametrize("cause", ["gradient", "rate"])
+@pytest.mark.parametrize("wild_at", [63, 64, 70, 100])
+def test_large_batches_excuse_no_wild_step_beside_them(schedule, cause, wild_at):
+    group = Unsampled(*schedule)
+    if cause == "rate":
+        group.gradient_and_rate = lambda size: (1, size) if size == 50_000 else (size, 1)
+    sizes = {3: 500, 33: 500, 62: 500, wild_at: 50_000}
+    added = group.squares_added(lambda step: sizes.get(step, 1), rounds=40)
+    assert max(added) < 1e6
+
+
+@each_schedule
+def test_a_large_step_that_its_gradient_does_not_explain_stays_out(schedule):
+    group = Unsampled(*schedule)
+    group.gradient_and_rate = lambda _: (1, 1)
+    assert max(group.squares_added(lambda step: 400 if step == 2 else 1, rounds=4)) < 1000

@@ -115,11 +115,11 @@ class Books(Generic[T]):
         with self._link.outbox() as outbox:
             return bool(outbox.lease and not self._borrower.holds(outbox.lease))
 
-    def trained(self, batch: Span | None, work: Work | None, gradient_norm: float) -> None:
-        """Notes an inner step. It has no `work` if it was skipped."""
+    def trained(self, batch: Span | None, work: Work | None, norm: float, rate: float) -> None:
+        """Notes an inner step, with its gradient's `norm`. It has no `work` if it was skipped."""
         if work:
             tokens = work.weight * (self._borrower.worth(batch) if batch else 1.0)
-            work = work._replace(excuse=self._excuses.of_step(batch, gradient_norm), tokens=tokens)
+            work = work._replace(excuse=self._excuses.of_step(batch, norm, rate), tokens=tokens)
             carried = batch.mask if batch else 0
             for part, before in enumerate(self.unsent):
                 self.unsent[part] = before if carried >> part & 1 else before.plus(work)

@@ -109,7 +109,9 @@ class _Hearing:
         before = before._replace(crowd=crowd, deferred=False)
         measure = self._measure(name, offer, before)
         lately = self._usual_before_others_left(name, offer, before, measure.is_young)
-        if offer.size > max(FACTOR * lately, claim.vouched):
+        # Steps add up to at least the root of their number.
+        explained = max(claim.steep / math.sqrt(offer.steps or 1), 1.0)
+        if offer.size > max(FACTOR * lately * explained, claim.vouched):
             # Nobody else can confirm the offer, or outweigh it if it is clipped. So it drops the
             # offer, resets its optimizer, and counts if it makes as large a one again.
             self._held[name], self._named[name] = offer.size, offer.size / lately

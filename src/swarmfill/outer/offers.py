@@ -126,7 +126,8 @@ class Offers(Generic[T]):
         if not (staged and offer) or staged.spoiled:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
-        claim = self._history.claim(part, self._offered(offer, work), work.excuse.size)
+        offered, excuse = self._offered(offer, work), work.excuse
+        claim = self._history.claim(part, offered, excuse.size, excuse.steep)
         held, deferred = memory.holds(self._name, claim.life), memory.defers(self._name, claim.life)
         self.are_plain &= not (held or deferred)
         deferred = deferred or (not is_last and self._is_hasty(staged, offer))

@@ -449,6 +449,25 @@ def test_without_a_sampler_it_confirms_an_outsized_offer_with_its_next(
 
 
 @each_scheme
+def test_without_a_sampler_a_lone_trainers_large_batch_counts(configs, lockstep, unhurried, scheme):
+    models = [nn.Linear(64, 160, bias=False) for _ in "ab"]
+    nn.init.zeros_(models[0].weight)
+    replicas = [MAKERS[scheme](m, sgd(1)(m.parameters())) for m in models]
+
+    def loop(index, worker):
+        while (step := worker.step) < (16 if index else 160):
+            if step >= 60 and not index:
+                wait_for(lambda: not replicas[1]._sync_thread)
+            models[index].weight.grad = torch.zeros(160, 64)
+            models[index].weight.grad[step] = 60 if step == 100 else 1
+            worker.commit()
+
+    together(configs, replicas, loop)
+    moved = -groups_weight(replicas[0])[:, 0] * (2 if scheme == "diloco" else 1)
+    assert moved[90:110].tolist() == pytest.approx([1] * 10 + [60] + [1] * 9, rel=0.1)
+
+
+@each_scheme
 def test_a_majority_whose_gradients_are_zero_holds_nobody_back(configs, caplog, lockstep, scheme):
     def gradient(index, step):
         return torch.linspace(1, 2, 256).repeat(8, 1) * (index == 0 or step < 8)

@@ -207,7 +207,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             return self._finish_step(self._sync_thread, used=False)
         batch = self._borrower.in_hand
         if used := self._step_inner(core, loss, self._idle):
-            excuse = self._excuses.of_step(batch, self._inner.gradient_norm())
+            norm, rate = self._inner.gradient_norm(), self.inner_rate or 0.0
+            excuse = self._excuses.of_step(batch, norm, rate)
             self._moves += self._inner.had_gradient()
             self._excuse = self._excuse.plus(excuse)
             self._weight, self._used = self._weight + weight, self._used + 1
@@ -479,7 +480,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             vector.counts[:] = self._averaged.offer()
             moved = float(np.abs(vector.counts).max(initial=0))
         weight = weight_of_offer(self._weight, self._used, self._inner_steps, bool(self.sampler))
-        return Offer(vector.whole(), weight, False, report, offered, self._excuse.size, moved)
+        return Offer(vector.whole(), weight, False, report, offered, self._excuse, moved)
 
     def _next_round(self, thread: PlainSyncThread) -> bool:
         """Starts the next round, and returns whether the state was reloaded meanwhile."""

@@ -14,6 +14,7 @@ from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
 from swarmfill.outer import notes
+from swarmfill.outer.excuses import Excuse
 from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, idle_others, length
@@ -40,8 +41,7 @@ class Offer(NamedTuple):
     spoiled: bool = False
     report: Report = Report()
     offered: Offered | None = None
-    mark: float = 0.0
-    """The largest offer that was held back from any of its batches."""
+    excuse: Excuse = Excuse()
     buffers: float = 0.0
     """See `Claim`."""
     muted: bool = False
@@ -253,7 +253,7 @@ class PlainSyncThread(SyncThread):
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
             stuck_on = batch.start if batch and self._timetable.overruns(now) else -1
-            claim = self._history.claim(0, offer.offered, offer.mark)
+            claim = self._history.claim(0, offer.offered, offer.excuse.size, offer.excuse.steep)
             memory, who = self._round.memory, (self._core.name, claim.life)
             held, limit = memory.holds(*who), memory.limit(*who)
             if offer.values is not None:

@@ -435,7 +435,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._begin_training()
         used = self._step_inner(core, loss, self._books.group_is_idle)
         work = Work(1, weight, int(inner.had_gradient())) if used else None
-        self._books.trained(batch, work, inner.gradient_norm())
+        self._books.trained(batch, work, inner.gradient_norm(), self.inner_rate or 0.0)
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
         return self._finish_step(thread, header, used)
 
