@@ -44,5 +44,5 @@ So no run can rest on a vote that is free again. The stories have a founder fail
 A plain loop shows its data only after `found`. So the next run does not start until most of the holders are members, for at most `founder_wait_s`. The leader waits, and not the founder's program,
 because all of the first trainers may fail alike. That costs the holders' join, which moves no bytes unless a setting has changed their layout.
 
-What remains is a founder that is killed outright between its last vote and the holders' admission. Nobody can tell that from a run that is out of reach.
-One that [leaves in order while it waits for them](bugs/preempted-founder-keeps-the-votes.md) keeps the votes too.
+If the founder [goes while it waits for them](bugs/preempted-founder-keeps-the-votes.md), its sidecar returns the votes once the log shows a run with no member and no step.
+What remains is a founder that is [killed with its sidecar](bugs/killed-founder-keeps-the-holders-votes.md) before the holders' admission. Nobody can tell that from a run that is out of reach.

@@ -1,8 +1,10 @@
 """Real workers whose stable standbys carry the run while every trainer is replaced."""
 
+import asyncio
 import importlib
 import re
 import shutil
+import signal
 import subprocess
 import sys
 
@@ -12,7 +14,10 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.group.events import Stage
+from swarmfill.group.events import Handover, Stage
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import wire
+from swarmfill.start import notes
 from swarmfill.transfer.wire import AWAITS_FOUNDER, HANDED_OVER
 from swarmfill.worker.driving.fetching import Fetching
 from tests.cli.handovers import PROGRAM, entered
@@ -32,6 +37,18 @@ def save(*arguments, save=handover.save):
     return save(*arguments)
 
 handover.save = save
+"""
+PULLS_SLOWLY = """
+import logging, os, time
+from swarmfill.worker.driving.fetching import Fetching
+
+def pinned(*arguments, pinned=Fetching._pinned):
+    pinned(*arguments)
+    while os.path.exists("slow"):
+        logging.info("is pulling")
+        time.sleep(0.2)
+
+Fetching._pinned = pinned
 """
 EDITS = """
         if os.path.exists("edit"):
@@ -233,6 +250,39 @@ def test_a_founder_that_fails_before_or_after_its_run_has_begun_harms_nobody(fle
         assert founder.report is None and "p" in fleet.members("x")
     start(fleet, "y", via="p")
     assert entered(fleet, "y")[1] == step
+
+
+@pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL])
+def test_a_founder_that_goes_while_the_holder_pulls_returns_the_votes(fleet, end):
+    fleet.program[1] = PULLS_SLOWLY + fleet.program[1]
+    start_carried(fleet)
+    step = int(re.search(r"at step (\d+)", start_handover(fleet).communicate()[0])[1])
+    assert [fleet.jobs[name].wait() for name in (*OLD, "p")] == [1] * 4
+    (slow := fleet.folder / "p/slow").touch()
+    start(fleet, "p", "x", via="p")
+    fleet.logged("p", "is pulling")
+    (folder,) = (fleet.folder / "p/kept").iterdir()
+    assert notes.read(folder).voted_for
+    eventually(lambda: fleet.status("p")["group"]["step"] == step)
+    fleet.jobs["x"].send_signal(end)  # Its sidecar outlives it.
+    eventually(lambda: notes.read(folder).is_open and not notes.read(folder).voted_for)
+    slow.unlink()
+    start(fleet, "y", via="p")
+    assert entered(fleet, "y")[1:] == (step, "founder")
+
+
+def test_the_command_names_a_trainer_that_is_missing_at_the_end(fleet):
+    for name in OLD:
+        (fleet.folder / name / "drains").touch()
+    start_carried(fleet)
+    operator, before = start_handover(fleet, "--drain=600"), {*fleet.members("a")}
+    fleet.logged("p", "has asked for a handover")
+    fleet.jobs["c"].kill()
+    (gone,) = eventually(lambda: before - {*fleet.members("a")})
+    drained = Handover((), 0, 0, stage=Stage.DRAINED)  # As when the time is up.
+    request = wire.HandOver(fleet.status("a")["group"]["run"], drained)
+    asyncio.run(wire.ask(fleet.addresses["a"], Credentials.load("operator"), request, wire.Ended))
+    assert f"Missing at the end: {gone}. Their unsent work is lost." in operator.communicate()[0]
 
 
 def test_instances_that_cannot_be_reached_need_holders_like_any_others(fleet, monkeypatch):

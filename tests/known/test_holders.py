@@ -31,22 +31,10 @@ class KilledFounder(Spot):
             raise stage.Killed
 
 
-class Unshared(Spot):
-    def file(self, name):
-        """The holders never see the restored run's checkpoint."""
-        (folder := self.folder / f"saved-{name}").mkdir(exist_ok=True)
-        return folder / "c.safetensors"
-
-
 @known("killed-founder-keeps-the-holders-votes.md")
 def test_a_fleet_goes_on_after_its_founder_was_killed_with_the_votes(tmp_path, caplog):
     script = "hands_over_unattended", "replaces_all", "kills_the_founder"
     play(tmp_path, caplog, SEED, False, script, kind=KilledFounder)
-
-
-@known("holder-that-saw-no-later-run-votes.md")
-def test_holders_elect_nobody_after_a_restore_that_saved_elsewhere(tmp_path, caplog):
-    play(tmp_path, caplog, SEED, False, ["goes_on_without_the_holders"], kind=Unshared)
 
 
 @known("own-loop-paused-at-the-end-waits.md")

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import calling, wire
-from swarmfill.start import notes
+from swarmfill.start import calls, notes
 from tests.start.fleet import Fleet
 from tests.start.job import Unfit
 
@@ -95,16 +95,19 @@ class Spot(Fleet):
         self.start("a")
         assert await self.until(lambda: self.live, 90)
         await self.trains()
-        await self.stop("a", saves=True)
+        await self.is_preempted()
         await self.starts(self.names)
         assert not await self.until(lambda: self.live, 90)
 
+    async def is_preempted(self):
+        await self.stop("a", saves=True)
+
     async def play(self, script):
-        calls = asyncio.create_task(self._call_neighbors())
+        task = asyncio.create_task(self._call_neighbors())
         try:
             await super().play(script)
         finally:
-            calls.cancel()
+            task.cancel()
 
     async def _call_neighbors(self):
         while True:
@@ -117,6 +120,30 @@ class Spot(Fleet):
                     with self.machines[name].acting():
                         call = wire.Share(b"", address=f"{name}:1")
                         await wire.ask_all(absent, Credentials.load(name), call, wire.Shared, 1)
+
+
+class Unshared(Spot):
+    """Only the restored run's founder knows of that run."""
+
+    def file(self, name):
+        (folder := self.folder / f"saved-{name}").mkdir(exist_ok=True)
+        return folder / "c.safetensors"
+
+
+class TrainersShare(Unshared):
+    """The trainers keep no disks, and all name one checkpoint, which the holders never see."""
+
+    def file(self, name):
+        return super().file(name if name in self.holders else "a")
+
+    async def is_preempted(self):
+        await super().is_preempted()
+        await self.replaces_all()
+
+    def _program(self, name, config):
+        if name not in self.holders:
+            calls.name_checkpoint(config, self.file(name))
+        return super()._program(name, config)
 
 
 class LateFailure(Spot):

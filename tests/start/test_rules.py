@@ -8,6 +8,7 @@ from msgspec.structs import replace
 import swarmfill
 from swarmfill.checkpoint.ancestry import Ancestor
 from swarmfill.descent import Descent, Origin, choosing, continuing
+from swarmfill.group.events import Stage
 from swarmfill.ops import wire
 from swarmfill.start import answering, notes, rules
 from swarmfill.start.actions import Asking, Found, Join, Load, Start, Vote, Wait
@@ -53,6 +54,18 @@ def test_a_founder_looks_with_its_right_in_hand_and_then_uses_up_its_note(source
     assert after(dataclasses.replace(look, is_last=False)) == look
     assert isinstance(joins := after(look, ["b:1"]), Join) and joins.start.members == ["b:1"]
     assert isinstance(founds := after(look), Found) and not founds.note.pending
+
+
+@pytest.mark.parametrize("cause", ["", "majority"])
+def test_a_worker_that_restarts_during_a_drain_is_never_told_to_restore(cause):
+    note = replace(NOTE, file="", founder="", term=notes.PROVISIONAL)
+    status = status_of(report_of("b"), handover=Stage.DRAINING, stall_cause=cause)
+    status = replace(status, group=replace(status.group, run=note.run))
+    voter, sight = Voter.starting("a", note, False), Sight({"b:1": status})
+    facts = Facts(Call(), wait_s=60, voter=voter, doing=Vote(), sight=sight, now_s=500)
+    action = rules.decide(facts)
+    assert "the run at b:1" in action.warning and "restore" not in action.warning
+    assert isinstance(action, Vote) == (not cause)
 
 
 @pytest.mark.parametrize(("doing", "yields"), [(Wait(), True), (Vote(), False)])

@@ -8,7 +8,7 @@ import random
 import pytest
 
 from swarmfill.start import notes, runner
-from tests.start.spot import LateFailure, Spot, lives
+from tests.start.spot import LateFailure, Spot, TrainersShare, Unshared, lives
 from tests.start.story import play, seeds
 
 SEED = 6
@@ -53,3 +53,14 @@ def test_one_that_fails_after_its_run_has_begun_keeps_them(tmp_path, caplog, mon
 
 def test_holders_whose_checkpoint_shows_a_later_run_elect_nobody(tmp_path, caplog):
     play(tmp_path, caplog, SEED, False, ["goes_on_without_the_holders"], kind=Spot)
+
+
+@pytest.mark.parametrize("kind", [Unshared, TrainersShare])
+def test_nor_do_holders_that_hear_of_it_from_a_trainer(tmp_path, caplog, kind):
+    play(tmp_path, caplog, SEED, False, ["goes_on_without_the_holders"], kind=kind)
+
+
+@pytest.mark.parametrize("seed", seeds("0:2"))
+def test_what_the_trainers_know_stops_no_upgrade(seed, tmp_path, caplog):
+    script = ("goes_back_to_a_file", "trains", *UPGRADE, "settles", "trains") * 2
+    play(tmp_path, caplog, seed, False, script, kind=TrainersShare)

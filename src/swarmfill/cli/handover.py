@@ -131,18 +131,26 @@ def handover(
         awaits_trainers=bool(trainers) and not has_sampler,
     )
     places = {name: reached[name] for name in (*founders, *holders)}
-    asyncio.run(_hand_over(places, credentials, group.run, terms, confirms=None not in counts))
+    asyncio.run(_hand_over(places, credentials, group, terms, confirms=None not in counts))
 
 
 async def _hand_over(
-    places: Mapping[str, str], credentials: Credentials, run: str, terms: Handover, confirms: bool
+    places: Mapping[str, str],
+    credentials: Credentials,
+    group: GroupStatus,
+    terms: Handover,
+    confirms: bool,
 ) -> None:
     """The members exit as soon as they have saved, so they are asked for that beforehand."""
+    run, trainers = group.run, [each.name for each in group.members if each.rank is not None]
     async with threads.tasks() as begin:
         keeping = Keeping(places if confirms else {}, credentials, run, begin)
         await keeping.until_asked()
         end = await _await_end([*places.values()], credentials, wire.HandOver(run, terms))
         click.echo(f"Run {run[:16]} has ended at step {end.step}.")
+        if missing := [x for x in trainers if end.trainers is not None and x not in end.trainers]:
+            fate = "lost" if terms.awaits_trainers else "trained again"
+            click.echo(f"Missing at the end: {', '.join(missing)}. Their unsent work is {fate}.")
         said = "Each worker now saves and exits. Its release does not confirm that, so see its log."
         if confirms:
             said = await keeping.outcome(end.holders or terms.founders, _LAST_STEP_S)

@@ -234,7 +234,9 @@ class Admin:
             return self.status()
         while terms and (view := self._group.view) and view.run.hex() == request.run:
             if view.handover and view.stage is Stage.ENDED:
-                return wire.Ended(view.step, view.handover.founder, view.handover.holders)
+                end, hung = view.handover, self._trainer().overdue
+                trainers = tuple(each for each in end.electors if each not in hung)
+                return wire.Ended(view.step, end.founder, end.holders, trainers)
             if view.cancelled > terms.attempt:
                 return self.status()
             if not has_moved and (has_moved := view.awaits(terms)):
@@ -257,6 +259,9 @@ class Admin:
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)
+        if isinstance(request, wire.AskEmpty) and request.offers and request.offers.withdraws:
+            own = self._config, self._credentials.name
+            await asyncio.to_thread(handover.take_vote_back, *own, request.offers, asker)
         if isinstance(request, wire.AskKept):
             if self._group.status().run != request.run:
                 return wire.Refused("it is not in that run.")

@@ -99,10 +99,19 @@ def note_entered(folder: Path, run: Origin, is_draining: bool) -> None:
         notes.update(folder, note.run, lambda note: replace(note.spent(), latest=run))
 
 
+def take_vote_back(config: Config, name: str, offer: wire.Offer, asker: str) -> None:
+    """From a founder whose run has ended while this holder was still pulling."""
+    if folder := notes.folder_of(config, name):
+        with contextlib.suppress(OSError):
+            notes.update(folder, offer.run, lambda x: x.without_vote_for(offer.candidacy(asker)))
+
+
 async def keep_note(config: Config, name: str, group: GroupService) -> None:
+    """A run that has yet to start or to admit this worker may still end, and return the vote."""
     folder, noted = notes.home_of(config, name), None
     while folder:
-        if (view := group.view) and noted != (now := (view.run, bool(view.handover))):
+        is_in = (view := group.view) and (view.started or name in view.members)
+        if view and is_in and noted != (now := (view.run, bool(view.handover))):
             noted, run = now, Origin(view.run, view.descent)
             try:
                 await asyncio.to_thread(note_entered, folder, run, bool(view.handover))

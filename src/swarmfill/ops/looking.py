@@ -20,6 +20,7 @@ from swarmfill.start.notes import Note
 log = logging.getLogger(__name__)
 
 PATIENCE_S, _AT_ONCE = 3.0, 64
+_WITHDRAWALS, _AGAIN_S = 3, 1.0
 
 Answer = wire.Message | SwarmfillError | None
 Answers = Mapping[str, Answer]
@@ -41,6 +42,21 @@ async def ask(
     except SwarmfillError as error:
         log.debug("%s", error)
         return error
+
+
+async def return_votes(
+    credentials: Credentials, run: str, start: int, holders: Iterable[str]
+) -> None:
+    """The last act of a start that has no run, and can never have one."""
+    word = wire.AskEmpty(offers=wire.Offer(run, start, "", withdraws=True))
+
+    async def tell(address: str) -> None:
+        for _ in range(_WITHDRAWALS):
+            if isinstance(await ask(address, credentials, word), wire.Message):
+                return
+            await asyncio.sleep(_AGAIN_S)
+
+    await asyncio.gather(*map(tell, holders))
 
 
 def require_accepted(credentials: Credentials, answers: Mapping[str, object]) -> None:

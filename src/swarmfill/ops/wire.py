@@ -134,6 +134,8 @@ class AskEmpty(Message, frozen=True):
     founds: bool = False
     """The asker is about to found from a state that a person has chosen."""
     offers: Offer | None = None
+    knows: Annotated[tuple[Saved, ...], msgspec.Meta(max_length=2)] = ()
+    """A trainer's checkpoint and its last run, either of which may have passed the handover."""
 
 
 class Flaws(msgspec.Struct, frozen=True):
@@ -234,6 +236,8 @@ class Ended(Message, frozen=True):
     step: int
     founder: str
     holders: tuple[str, ...] = ()
+    trainers: tuple[str, ...] | None = None
+    """Those that had a rank at the end, and did not hang. An earlier release does not say."""
 
 
 class AskKept(Message, frozen=True):

@@ -14,6 +14,15 @@ from swarmfill.start.choosing import Decision
 from swarmfill.start.notes import Note
 
 
+class Votes(NamedTuple):
+    """The holders' votes that one start has asked for, after a handover has ended `run`."""
+
+    run: str
+    start: int
+    holders: tuple[str, ...]
+    """Their addresses."""
+
+
 @dataclass(frozen=True)
 class Start:
     """What a worker needs to know of how its start was decided."""
@@ -34,6 +43,8 @@ class Start:
     """It has no trainer."""
     word: Path | None = None
     """The file in which a person has told it to found."""
+    votes: Votes | None = None
+    """Its sidecar returns them, if that run ends with no step."""
     on_no_run: Callable[[], None] = lambda: None
     """For a join to call whenever no neighbor was in a run. It raises to take the start back."""
     on_founding: Callable[[], None] = lambda: None

@@ -37,6 +37,7 @@ def promised(facts: Facts, voter: Voter, request: wire.AskEmpty, asker: str) -> 
     is_listed = isinstance(facts.doing, Wait)
     if isinstance(facts.doing, Canvass | Listen) or (is_listed and facts.storage.trouble):
         return voter
+    voter = voter.weighing(request.knows, facts.copied_at_s, facts.wall_s)
     voter = voter.asked(request, asker, facts.now_s, facts.wall_s)
     return voter.having(voter.note.closed()) if is_listed and request.claims else voter
 

@@ -7,9 +7,10 @@ It is safe because no worker votes twice, which `voting.py` sees to. See journal
 
 from __future__ import annotations
 
-from swarmfill.descent import are_related, continuing, gives_up, succeeds
+from swarmfill.descent import are_related, continuing, gives_up, line_of, succeeds
 from swarmfill.errors import NoRunFound
 from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.ops import looking, wire
 from swarmfill.start import by_holders
 from swarmfill.start.actions import Refuse, Right, Vote
@@ -37,10 +38,13 @@ def is_overtaken(facts: Facts, note: Note) -> bool:
     """A later run exists, while this handover's holders would still elect any new trainer.
 
     A person who has gone back with an empty disk knew of no handover, but has given up its line.
+    The run that they have elected does not count before its first step, since it may yet return
+    their votes.
     """
     if not (note.is_carried and note.is_open):
         return False
-    runs = (each.origin for each in looking.groups_in(facts.answers).values())
+    groups, line = looking.groups_in(facts.answers).values(), line_of(note.origin)
+    runs = (x.origin for x in groups if x.step > note.step or line_of(x.origin) != line)
     related = (each for each in runs if are_related(each.run, note.origin.run))
     return any(succeeds(each, note.origin) for each in related)
 
@@ -55,6 +59,10 @@ def wants(facts: Facts, voter: Voter, group: GroupStatus) -> bool:
     if _is_undone(facts, note, group):
         return False
     return continues(group, note) or note.is_provisional or not note.pending
+
+
+def is_still_ending(facts: Facts) -> bool:
+    return any(each.stall_cause not in STOPPED_FOR_GOOD for each in _left_run(facts).values())
 
 
 def first(facts: Facts, voter: Voter, warning: str = "") -> Vote:
@@ -75,14 +83,30 @@ def decide(facts: Facts, voter: Voter) -> Vote | Right | Refuse:
             return Vote(note=note.spent(), reason=_reason(voter))
         descent = note.force.descent if note.force else continuing(note.origin)
         return Right(look=first(facts, voter), descent=descent, terms=note, is_voted=True)
+    obstacle = obstacle or _drain(facts)
     reason = obstacle or _refusal(facts.answers) + _reason(voter)
-    is_news = obstacle or facts.now_s - facts.since_s > _QUIET_S
+    is_news = obstacle or facts.now_s - max(facts.since_s, facts.ending_at_s) > _QUIET_S
     warning = f"Still waiting: {reason}." if is_news else ""
     is_needed = note.carries and note.is_open and facts.copy_bytes  # Spot machines may take hours.
-    waits_from_s = max(early_until, yields_until, voter.nominated_at_s)
-    if facts.now_s >= waits_from_s + facts.wait_s and not is_needed:
+    waits_from_s = max(early_until, yields_until, voter.nominated_at_s, facts.ending_at_s)
+    if facts.now_s >= waits_from_s + facts.wait_s and not (is_needed or is_still_ending(facts)):
         return Refuse(error=NoRunFound(reason), warning=warning)
     return Vote(pause_s=_PAUSE_S, is_last=has_won, reason=_reason(voter), warning=warning)
+
+
+def _left_run(facts: Facts) -> dict[str, GroupStatus]:
+    """The answers from the run that this worker has left during its handover."""
+    note, groups = facts.note, looking.groups_in(facts.answers).items()
+    left = note.run if note and note.is_provisional else None
+    return {at: each for at, each in groups if each.run == left}
+
+
+def _drain(facts: Facts) -> str:
+    if not (address := min(_left_run(facts), default="")):
+        return ""
+    if is_still_ending(facts):
+        return f"the run at {address} is still being handed over. This worker enters the next"
+    return f"the run at {address} has stopped during its handover. See its status"
 
 
 def _lacks_some(facts: Facts, voter: Voter) -> bool:

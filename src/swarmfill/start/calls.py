@@ -77,6 +77,11 @@ def should_found(config: Config, is_closed: bool, word: Path | None = None) -> b
     return True
 
 
+def name_checkpoint(config: Config, checkpoint: Location) -> None:
+    """For a worker that is to join. If it holds a later run, no handover's copy is founded from."""
+    _declare(config, _Declared(checkpoint=checkpoint))
+
+
 def enter(config: Config, ways: Ways) -> Any:
     """The worker or the standby."""
     declared = _declared.pop(_key(config), _Declared())
@@ -137,7 +142,9 @@ def _enter(config: Config, ways: Ways, runner: Runner, word: Path | None) -> Any
         if has_changed and not refusal.state_changed:
             raise type(refusal)(refusal.reason, True) from refusal
         raise
-    start = dataclasses.replace(action.start, word=word, on_founding=runner.note_founding)
+    start = dataclasses.replace(
+        action.start, word=word, votes=runner.votes, on_founding=runner.note_founding
+    )
     return _found(config, ways, runner, dataclasses.replace(action, start=start))
 
 

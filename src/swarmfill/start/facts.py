@@ -109,6 +109,8 @@ class Facts:
     copy_bytes: int = 0
     first_force: Force | None = None
     """The note's, when this call began."""
+    ending_at_s: float = 0.0
+    """When the note's own run was last seen to be still in its handover."""
     shared: Sequence[Note] = ()
     """The notes beside that folder. They are read only if its own is forced or provisional."""
 

@@ -113,6 +113,15 @@ def glimpse(place: Location) -> tuple[list[Saved], list[Revocation]]:
     return [], []
 
 
+def last_entered(home: Path | None) -> list[Saved]:
+    """The machine's last run, if a person began its line, as a state at the step of that choice."""
+    with contextlib.suppress(OSError, ValueError):
+        if home and (run := notes.last_run(home)):
+            step, at_ms = int(run.descent.source.partition("-")[2]), notes.entered_at_s(home) * 1000
+            return [Saved(run.run, step, int(at_ms), run.descent, flaws=None)]
+    return []
+
+
 def _state(where: str, found: Checkpoint, role: Role, flaws: Flaws | None) -> Saved:
     own = found.contents
     position = own.run, own.step, own.time_ms, own.descent

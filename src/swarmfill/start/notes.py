@@ -143,6 +143,9 @@ class Note(msgspec.Struct, frozen=True):
     def unforced(self) -> Note:
         return self.naming(self.founder, self.term)
 
+    def without_vote_for(self, candidacy: str) -> Note:
+        return replace(self, voted_for="") if self.voted_for == candidacy else self
+
     def closed(self) -> Note:
         """The vote is over, which an operator's `force` outlasts."""
         return replace(self, used=True, pending=bool(self.force))
@@ -206,6 +209,11 @@ def last_run(folder: Path | None) -> Origin | None:
             msgspec.json.decode((folder / _ENTERED).read_bytes(), type=Origin) if folder else None
         )
     return None
+
+
+def entered_at_s(folder: Path) -> float:
+    """When `last_run` was recorded."""
+    return (folder / _ENTERED).stat().st_mtime
 
 
 def has_saved(folder: Path, note: Note) -> bool:

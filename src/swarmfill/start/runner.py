@@ -33,7 +33,7 @@ from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.net.roles import Act, Role
 from swarmfill.ops import looking, trust, wire
-from swarmfill.start import answering, by_holders, copies, notes, rules, threads
+from swarmfill.start import answering, by_holders, by_vote, copies, notes, rules, threads
 from swarmfill.start.actions import (
     Action,
     Asking,
@@ -47,10 +47,11 @@ from swarmfill.start.actions import (
     Refuse,
     Source,
     Vote,
+    Votes,
     Wait,
 )
 from swarmfill.start.facts import Asks, Call, Facts, Loaded, Misfit, Sight, Storage
-from swarmfill.start.holdings import Holdings, glimpse
+from swarmfill.start.holdings import Holdings, glimpse, last_entered
 from swarmfill.start.notes import Note
 from swarmfill.start.voting import Voter
 
@@ -61,7 +62,7 @@ _PATIENCE_S = 5.0
 _KNOCK_S = 2.0
 """Less than the patience of the trainer that has asked."""
 _REPEAT_S, _ANNOUNCE_S = 30.0, 1.0
-_MOST_CALLERS, _WITHDRAWALS = 8, 3
+_MOST_CALLERS = 8
 
 OwnPort = Callable[[Config, Credentials], contextlib.AbstractContextManager[Listener]]
 
@@ -97,8 +98,7 @@ class Runner:
         self._config, self._means, self._said = config, means, ("", 0.0)
         self._folder: Path | None = None
         self._has_asked = self._has_founded = False
-        self._voters: dict[str, wire.Offer] = {}
-        """The holders that this trainer has asked for their votes, by address."""
+        self.votes: Votes | None = None
         held = None if call.step is None else means.ancestor_at(call.step)
         self._facts = Facts(call, config.neighbors, config.founder_wait_s, held=held)
         has_files = config.handover_folder is not None or held or call.asks is Asks.SHOULD_RESTORE
@@ -166,23 +166,16 @@ class Runner:
 
     @contextlib.contextmanager
     def returning_votes(self) -> Iterator[None]:
-        """The votes went to this start alone. If it ends with no run, nobody can ever use them."""
+        """The votes went to this start alone. If it ends with no run, nobody can ever use them.
+
+        Once it has begun to found, only its sidecar can tell that.
+        """
         try:
             yield
         except (Exception, SystemExit, KeyboardInterrupt):
-            if self._voters and not self._has_founded:
-                threads.run(self._withdraw())
+            if self.votes and not self._has_founded:
+                threads.run(looking.return_votes(self.credentials, *self.votes))
             raise
-
-    async def _withdraw(self) -> None:
-        async def tell(address: str, offer: wire.Offer) -> None:
-            word = wire.AskEmpty(offers=replace(offer, withdraws=True))
-            for _ in range(_WITHDRAWALS):
-                if isinstance(await looking.ask(address, self.credentials, word), wire.Message):
-                    return
-                await asyncio.sleep(_ANNOUNCE_S)
-
-        await asyncio.gather(*(tell(*each) for each in self._voters.items()))
 
     def note_joined(self) -> None:
         with contextlib.suppress(OSError):  # Its next start then restores an old step in vain.
@@ -282,6 +275,8 @@ class Runner:
                 self._keep_callers(members, answers)
                 if by_holders.has_nominee(answers):
                     self._learn(nominated_at_s=time.monotonic())
+                if by_vote.is_still_ending(self._facts):
+                    self._learn(ending_at_s=time.monotonic())
                 if isinstance(action, Canvass) or (self._facts.misfit and self._facts.may_offer):
                     self._hear_of_holders(answers)
                 elif not (members or isinstance(action, Look | Claim)):
@@ -298,13 +293,18 @@ class Runner:
         known = [*revocation.restored]
         if self._folder and note and note.file:
             known += glimpse(self._folder / note.file)[1]
-        if place and self._facts.call.listens and not isinstance(first, Wait):
+        is_carried = isinstance(first, Vote) and note and note.is_carried and not note.force
+        may_vote = self._facts.call.listens or is_carried or isinstance(first, Canvass)
+        if place and may_vote and not isinstance(first, Wait):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_PATIENCE_S):
                     saved, revoked = await threads.in_background(lambda: glimpse(place))
                 known += revoked
                 self._learn(storage=Storage(saved))
                 self._weigh()
+        if isinstance(first, Canvass):
+            entered = last_entered(notes.home_of(self._config, self._facts.name))
+            self._learn(storage=Storage([*self._facts.storage.saved, *entered]))
         self.credentials.revocations.adopt(known)
 
     def _keep_callers(self, members: Sequence[str], answers: looking.Answers) -> None:
@@ -348,7 +348,9 @@ class Runner:
         if isinstance(doing, Canvass) and address in doing.offers_to and self._facts.offer:
             question = wire.AskEmpty(offers=replace(self._facts.offer, is_ready=doing.is_ready))
             if doing.is_ready:
-                self._voters[address] = self._facts.offer
+                self._note_asked(address, self._facts.offer)
+        if isinstance(doing, Canvass):
+            question = replace(question, knows=tuple(self._facts.storage.saved))
         patience_s = _PATIENCE_S if isinstance(doing, Wait) else None
         answer = await looking.ask(address, self.credentials, question, patience_s)
         is_callers = address in self._facts.callers and address not in self._config.neighbors
@@ -360,6 +362,10 @@ class Runner:
                 vote = wire.AskEmpty(replace(answer, ballot=None), voter.ballot)
                 await looking.ask(address, self.credentials, vote)
         return answer
+
+    def _note_asked(self, address: str, offer: wire.Offer) -> None:
+        asked = self.votes.holders if self.votes and self.votes.start == offer.start else ()
+        self.votes = Votes(offer.run, offer.start, (*dict.fromkeys((*asked, address)),))
 
     def _listen(self, port: contextlib.ExitStack) -> None:
         assert self._means.listen

@@ -150,8 +150,7 @@ class Voter:
         note, candidacy = self.note, offer.candidacy(asker)
         if offer.withdraws and offer.run == note.run:
             nominee = "" if self.nominee == candidacy else self.nominee
-            note = replace(note, voted_for="") if note.voted_for == candidacy else note
-            return dataclasses.replace(self, note=note, nominee=nominee)
+            return dataclasses.replace(self, note=note.without_vote_for(candidacy), nominee=nominee)
         if not self.would_take(offer, asker, now_s):
             return self
         if offer.is_ready and not note.voted_for:

@@ -40,6 +40,7 @@ from swarmfill.worker.engine import Engine
 from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.preparation import own_port
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
+from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
 
@@ -451,6 +452,8 @@ def found_now(
     parity.require_unflipped(source, config.handover_folder, str(config.credentials))
     state_bytes = source.capture().describe().nbytes
     engine = _start(program, source, config, start)
+    if start.votes:
+        engine.sidecar.tell(pipe.Votes(int(step), *start.votes))
     terms = int(step), reduction, int(size), state_bytes
     name, held = engine.life.name, ancestry.founding_from(int(step), source, state)
     ancestor, descent = held.run if held else b"", calls.note_founding(config, name, start, held)

@@ -15,6 +15,7 @@ from swarmfill.checkpoint.file_format import NoCheckpoint
 from swarmfill.checkpoint.locations import Url, locate
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
+from swarmfill.start import calls
 from swarmfill.worker.restarting import should_found, should_restore
 
 Order = Literal["join", "restore", "new"]
@@ -31,7 +32,10 @@ def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -
     """
     destinations.check(place := locate(checkpoint))
     if not (_asked() and should_found(config, closed, FOUND)):
-        return "restore" if closed and should_restore(config, checkpoint) else "join"
+        if closed:
+            return "restore" if should_restore(config, checkpoint) else "join"
+        calls.name_checkpoint(config, place)
+        return "join"
     saved = _checkpoints(place)
     if not (order := _asked()):  # Somebody has changed their mind during the wait.
         raise ConfigError("The file `found` was deleted while this worker waited. Start it again.")

@@ -79,6 +79,15 @@ class Kept(events.Event, frozen=True):
     """It has no such folder, and has written a rescue file."""
 
 
+class Votes(events.Event, frozen=True):
+    """The holders have elected this worker to found a run at `step`. The rest is as in a start."""
+
+    step: int
+    run: str
+    start: int
+    holders: tuple[str, ...]
+
+
 class Leaving(events.Event, frozen=True):
     """The program has been told to stop, or else has outlived that notice."""
 
@@ -176,6 +185,7 @@ ToSidecar = (
     | Figures
     | Saved
     | Kept
+    | Votes
     | Leaving
     | Trainers
     | AskAddresses

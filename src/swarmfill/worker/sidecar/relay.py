@@ -54,6 +54,7 @@ class Relay:
         self._trainers = pipe.Trainers()
         self._is_leaving = self._trains = self._has_trained = self._is_hastened = False
         self._withheld: events.Admit | None = None
+        self._votes: pipe.Votes | None = None
         self._stall = events.Stalled("")
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
@@ -100,10 +101,19 @@ class Relay:
                     with contextlib.suppress(ConnectionError):
                         copies = self._copies(is_parting=True)
                         self._trainer.send(msgspec.structs.replace(copies, idlers=idlers))
+                await self._return_votes()
             # `wait_for` can swallow a cancellation, and a task that lives on would keep the port.
             asyncio.get_running_loop().call_later(_CANCEL_S, os._exit, 0)
             for task in running:
                 task.cancel()
+
+    async def _return_votes(self) -> None:
+        """A run that every member has left before its first step can never take one."""
+        votes, view = self._votes, self._group.view
+        if votes and not (view and (view.members or view.step > votes.step)):
+            from swarmfill.ops import looking
+
+            await looking.return_votes(self._credentials, votes.run, votes.start, votes.holders)
 
     async def _serve_others(self) -> None:
         """Starts serving joiners and operators. Until then, they wait in the port's queue."""
@@ -162,6 +172,7 @@ class Relay:
         | pipe.Figures
         | pipe.Saved
         | pipe.Kept
+        | pipe.Votes
         | pipe.Leaving
         | pipe.Trainers
         | pipe.Fingerprints
@@ -184,6 +195,8 @@ class Relay:
             case pipe.Kept():
                 if not self._kept.done():
                     self._kept.set_result(message)
+            case pipe.Votes():
+                self._votes = message
             case pipe.Leaving(is_leaving=is_leaving):
                 self._is_leaving = is_leaving
             case events.Admit() if self._has_successor():
