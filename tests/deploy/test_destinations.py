@@ -15,7 +15,7 @@ from tests.cli.site import eventually
 def start(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     how = runpy.run_path(str(Path(__file__).parents[2] / "deploy/train.py"))["how_to_start"]
-    return lambda place: how(None, Path(place))
+    return lambda place: how(swarmfill.Config(credentials=tmp_path), Path(place))
 
 
 def test_a_manifests_url_is_refused_before_anything_is_trained(start, bucket):

@@ -74,6 +74,7 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
     """`logged` is the root that the log holds for this very step, if it holds one."""
     if logged:
         claims = [each if each.root == logged else _left(each, logged) for each in claims]
+    claims = _without_passed_edits(claims)
     outdated = _outdated(claims)
     claims = _with_stray_values([each for each in claims if each.name not in outdated])
     changed = [each for each in claims if each.lineage.changed and not _has_healed(each, claims)]
@@ -101,6 +102,16 @@ def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
 
 def _left(claim: Claim, logged: bytes) -> Claim:
     return claim._replace(lineage=replace(claim.lineage, changed=True, seal=logged, guarded=True))
+
+
+def _without_passed_edits(claims: Sequence[Claim]) -> list[Claim]:
+    """An editor that was dropped has no say against those who train on without its edit."""
+    trained = {each.root for each in claims if each.trains} - {b""}
+    return [
+        each
+        for each in claims
+        if each.member or each.root in trained or each.lineage.unedited not in trained
+    ]
 
 
 def _outdated(claims: Sequence[Claim]) -> list[str]:

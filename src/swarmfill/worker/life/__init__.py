@@ -81,5 +81,8 @@ class Life(LifeState):
     def begin_edit(self) -> Flow[None]:
         return self._auditing.begin_edit()
 
-    def end_edit(self) -> Flow[None]:
+    def end_edit(self) -> Flow[events.Edit | None]:
         return self._auditing.end_edit()
+
+    def await_logged(self, edit: events.Edit, wait_s: float) -> Flow[bool]:
+        return self._auditing.await_logged(edit, wait_s)

@@ -40,6 +40,7 @@ _DAMAGED = (
 class Auditing:
     def __init__(self, life: LifeState) -> None:
         self._life = life
+        self._pulled_for: events.Edit | None = None
 
     def publish(self) -> Flow[None]:
         life = self._life
@@ -218,8 +219,38 @@ class Auditing:
         else:
             has_edit = is_whole and (yield from check.hash()) != unedited
         if not has_edit:
-            life.least_steps = {life.run: max(life.step + 1, life.least_steps.get(life.run, 0))}
-            raise Reload(_EDITED.format(step=life.step))
+            raise self._fall_behind_edit(life.step + 1)
+
+    def heed_edit(self) -> Flow[None]:
+        """A copy whose program takes no turn at this step must pull an edit that the log holds.
+
+        One that then still differs waits for the next step, whose audit says what counts.
+        """
+        life = self._life
+        edit = life.standing.edit if life.standing else None
+        is_idle = life.is_verified and life.rank is None and not life.check.edits
+        if not (edit and edit.step == life.step and is_idle):
+            return
+        yield from life.check.hash()
+        if life.check.matches(edit.root):
+            if not edit.is_shared:
+                yield effects.Tell(msgspec.structs.replace(edit, is_shared=True))
+            return
+        edit, last = msgspec.structs.replace(edit, is_shared=False), self._pulled_for
+        self._pulled_for = edit
+        raise self._fall_behind_edit(life.step + (edit == last))
+
+    def _fall_behind_edit(self, least_step: int) -> Reload:
+        life = self._life
+        life.least_steps = {life.run: max(least_step, life.least_steps.get(life.run, 0))}
+        return Reload(_EDITED.format(step=life.step))
+
+    def require_edit_taken(self) -> None:
+        """Before an update. If others have taken it without this edit, no audit can bring it in."""
+        life, table = self._life, self._life.table
+        is_pending = life.has_only_edit and not life.check.parts
+        if is_pending and not (table.step == life.step and life.check.matches(table.root)):
+            raise verification.edit_left_behind(life.step)
 
     def _require_sound_donor(self, audit_result: events.AuditResult) -> Flow[None]:
         """Gives up a copy that only repeats its one witness, if that has been outvoted.
@@ -288,18 +319,43 @@ class Auditing:
     def begin_edit(self) -> Flow[None]:
         """Checks the state before a declared block, whose seal would hide an earlier change."""
         life = self._life
+        life.edits_alone = life.rank is not None and bool(life.standing and life.standing.size == 1)
         life.check.lend()
         yield from self.inspect() if life.check.is_sealed else life.check.hash(fresh=True)
 
-    def end_edit(self) -> Flow[None]:
-        """Seals the block's result, unless the state had changed before it. Nothing is on offer."""
-        check, before = self._life.check, self._life.check.root
-        if not check.changed:
-            yield from check.edited()
-            self._life.has_lone_edit |= bool(check.unedited)
-            if check.parts or check.root != before:
-                yield effects.Withdraw()  # Pulls under way have copies of the old bytes.
-                yield from self.report_root()
+    def end_edit(self) -> Flow[events.Edit | None]:
+        """Seals the block's result, unless the state had changed before it. Nothing is on offer.
+
+        Returns what the log must hear at once. A guarded state's roots change only with an update.
+        """
+        life, check, before = self._life, self._life.check, self._life.check.root
+        if check.changed:
+            return None
+        yield from check.edited()
+        life.has_lone_edit |= bool(check.unedited)
+        if check.parts or check.root != before:
+            yield effects.Withdraw()  # Pulls under way have copies of the old bytes.
+            yield from self.report_root()
+        is_news = check.root != before and life.rank is not None and not check.parts
+        return events.Edit(life.step, check.edits, check.root) if is_news else None
+
+    def await_logged(self, edit: events.Edit, wait_s: float) -> Flow[bool]:
+        """Whether the log holds that, or never will. It acts on no news."""
+        life = self._life
+
+        def is_logged() -> bool:
+            standing = life.latest_standing
+            return bool(standing and standing.edit and not edit.follows(standing.edit))
+
+        def is_over() -> bool:
+            has_lost_track = any(isinstance(news, events.Behind) for news in life.news)
+            standing = life.latest_standing
+            is_out = not standing or standing.rank is None or standing.run != life.run
+            return is_logged() or is_out or has_lost_track or life.backlog > 0
+
+        yield from life.listen(is_over, (yield effects.Clock()) + wait_s)
+        life.has_lone_edit &= not (edit.is_shared and is_logged())
+        return is_over()
 
     def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:
         life = self._life

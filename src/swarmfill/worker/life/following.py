@@ -58,6 +58,8 @@ class Following:
 
     def take(self, news: object) -> Flow[None]:
         yield from self._take(news)
+        if isinstance(news, events.Standing):
+            yield from self._auditing.heed_edit()
         yield from self._await_settlement()
 
     def _take(self, news: object) -> Flow[None]:
@@ -192,6 +194,7 @@ class Following:
         life = self._life
         if stepped.step != life.step + 1:
             raise Reload(f"update {stepped.step} arrived at step {life.step}")
+        self._auditing.require_edit_taken()
         yield from self._auditing.limit_dispute(stepped)
         if life.check.is_due:
             yield from self._auditing.inspect()

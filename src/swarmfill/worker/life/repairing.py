@@ -52,7 +52,7 @@ class Repairing:
                     yield from self._rejoin(trouble.sources)
                 else:
                     must_pull |= isinstance(trouble, Reload)
-                if must_pull and life.check.parts and life.check.unedited:
+                if must_pull and life.has_only_edit:
                     raise verification.edit_left_behind(life.step)  # No other trainer has made it.
                 if must_pull:
                     yield from life.custody.keep(life.is_verified)

@@ -102,6 +102,8 @@ class LifeState:
         """The next update follows on a declared edit, which this state has."""
         self.has_lone_edit = False
         """No audit has found a second copy of its last declared edit."""
+        self.edits_alone = False
+        """It was the only trainer when its last declared block began."""
         self.unseen_through = -1
         """The last step whose gradient is `unseen`, as `Lineage` has it."""
         self.sources: tuple[str, ...] = ()
@@ -164,6 +166,12 @@ class LifeState:
     def has_trained(self) -> bool:
         """An update since its load has run all of `apply`, so a match now proves that too."""
         return not self.loaded or self.loaded.step < self.trained_step
+
+    @property
+    def has_only_edit(self) -> bool:
+        """No update has taken its declared edit, and no other worker has made or pulled that."""
+        is_only = self.check.parts or (self.edits_alone and self.has_lone_edit)
+        return bool(is_only and self.check.unedited)
 
     @property
     def was_senior(self) -> bool:
