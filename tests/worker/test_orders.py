@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from swarmfill import Config
 from swarmfill.errors import ConfigError
 from swarmfill.worker import orders
 
@@ -13,7 +14,7 @@ from swarmfill.worker import orders
 def start(tmp_path, monkeypatch):
     def start(word):
         orders.FOUND.write_bytes(word)
-        return orders.how_to_start(None, "checkpoint.safetensors")
+        return orders.how_to_start(Config(credentials=tmp_path), "checkpoint.safetensors")
 
     monkeypatch.chdir(tmp_path)
     start.asked = []

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from swarmfill.checkpoint.ancestry import Ancestor
+from swarmfill.checkpoint.locations import Location
 from swarmfill.descent import Dated, Descent, choosing
 from swarmfill.ops import looking
 from swarmfill.start.choosing import Decision
@@ -45,6 +46,8 @@ class Start:
     """The file in which a person has told it to found."""
     votes: Votes | None = None
     """Its sidecar returns them, if that run ends with no step."""
+    checkpoint: Location | None = None
+    """Where its program has said that the run is saved."""
     on_no_run: Callable[[], None] = lambda: None
     """For a join to call whenever no neighbor was in a run. It raises to take the start back."""
     on_founding: Callable[[], None] = lambda: None

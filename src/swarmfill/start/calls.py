@@ -78,8 +78,9 @@ def should_found(config: Config, is_closed: bool, word: Path | None = None) -> b
 
 
 def name_checkpoint(config: Config, checkpoint: Location) -> None:
-    """For a worker that is to join. If it holds a later run, no handover's copy is founded from."""
-    _declare(config, _Declared(checkpoint=checkpoint))
+    """It may show that a handover's copy, or this worker's own, has been passed."""
+    declared = _declared.get(_key(config), _Declared())
+    _declared[_key(config)] = declared._replace(checkpoint=checkpoint)
 
 
 def enter(config: Config, ways: Ways) -> Any:
@@ -92,7 +93,8 @@ def enter(config: Config, ways: Ways) -> Any:
             step=ways.founds_at, can_found=bool(ways.found), is_spare=is_spare, listens=listens
         )
         checkpoint = declared.checkpoint or ways.means.checkpoint
-        runner = Runner(config, call, ways.means._replace(checkpoint=checkpoint))
+        ways = ways._replace(means=ways.means._replace(checkpoint=checkpoint))
+        runner = Runner(config, call, ways.means)
         with runner.returning_votes():
             return _enter(config, ways, runner, declared.word)
     finally:
@@ -142,9 +144,8 @@ def _enter(config: Config, ways: Ways, runner: Runner, word: Path | None) -> Any
         if has_changed and not refusal.state_changed:
             raise type(refusal)(refusal.reason, True) from refusal
         raise
-    start = dataclasses.replace(
-        action.start, word=word, votes=runner.votes, on_founding=runner.note_founding
-    )
+    start = dataclasses.replace(action.start, word=word, checkpoint=ways.means.checkpoint)
+    start = dataclasses.replace(start, votes=runner.votes, on_founding=runner.note_founding)
     return _found(config, ways, runner, dataclasses.replace(action, start=start))
 
 
@@ -165,7 +166,8 @@ def _join(config: Config, ways: Ways, runner: Runner, action: Join) -> Any:
         reuses, neighbors = action.reuses or config.reuse_state, config.neighbors or [*members]
         config = dataclasses.replace(config, reuse_state=reuses, neighbors=neighbors)
     way = ways.standby if ways.standby and not action.trained else ways.join
-    entered = way(config, dataclasses.replace(action.start, on_no_run=runner.on_no_run))
+    start = dataclasses.replace(action.start, checkpoint=ways.means.checkpoint)
+    entered = way(config, dataclasses.replace(start, on_no_run=runner.on_no_run))
     if action.spends:
         runner.note_joined()
     return _Promoted(entered) if ways.standby and action.trained else entered

@@ -31,11 +31,10 @@ def how_to_start(config: Config, checkpoint: Path | str, closed: bool = False) -
     With `closed`, the neighbors are every worker and holder, so a run that all lost is restored.
     """
     destinations.check(place := locate(checkpoint))
-    if not (_asked() and should_found(config, closed, FOUND)):
-        if closed:
-            return "restore" if should_restore(config, checkpoint) else "join"
-        calls.name_checkpoint(config, place)
-        return "join"
+    is_told = _asked() and should_found(config, closed, FOUND)
+    calls.name_checkpoint(config, place)
+    if not is_told:
+        return "restore" if closed and should_restore(config, checkpoint) else "join"
     saved = _checkpoints(place)
     if not (order := _asked()):  # Somebody has changed their mind during the wait.
         raise ConfigError("The file `found` was deleted while this worker waited. Start it again.")

@@ -5,6 +5,8 @@ from __future__ import annotations
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from swarmfill.group import bits
 from swarmfill.group.context import Context
 from swarmfill.group.events import Cause, Stalled
@@ -124,7 +126,9 @@ class Stalls:
         if not view.members:
             return self._stopped("ended", "every member has left the run")
         if now - (self.inquorate_since or now) > _STALL_S:
-            return self._stopped("majority", _lost_majority(context))
+            others = (view.members[name] for name in view.voters if name != context.me.name)
+            stall = self._stopped("majority", _lost_majority(context))
+            return replace(stall, is_deserted=all(map(context.peers.gone, others)))
         if view.is_inherited and context.member and self.is_trainer_behind:
             reason = f"the run was left to {context.me.name}, whose trainer has yet to catch up"
             return self._stopped("stranded", f"{reason}. Stop that worker if it hangs for good")

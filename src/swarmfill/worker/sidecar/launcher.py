@@ -251,7 +251,7 @@ class Launcher:
     def interrupt(self) -> None:
         """Leaves the group, and ends every wait with `WorkerClosed`. Safe from any thread."""
         self.was_interrupted |= not self._failures
-        self._fail(WorkerClosed("This worker was interrupted, and has left the group."))
+        self.fail(WorkerClosed("This worker was interrupted, and has left the group."))
 
     def close(self) -> None:
         """Waits while the sidecar leaves the group. If that takes long, the program goes on, since
@@ -300,11 +300,11 @@ class Launcher:
                 self._process.set_result(process)
                 theirs.close()
                 with self._guard("watch"):
-                    self._fail(lifeline.watch(line, process))
+                    self.fail(lifeline.watch(line, process))
         except Exception as error:
             failure = WorkerClosed(f"Cannot start the sidecar: {lifeline.describe(error)}.")
             self._process.set_exception(failure)
-            self._fail(failure)
+            self.fail(failure)
         finally:
             _hang_up(self._notices)  # A fork of this process may hold the far end open.
             self._parted.set()
@@ -317,10 +317,10 @@ class Launcher:
         except Exception as error:
             failure = lifeline.closed(f"it cannot {doing} its sidecar: {lifeline.describe(error)}")
             failure.__cause__ = error
-            self._fail(failure)
+            self.fail(failure)
 
-    def _fail(self, failure: SwarmfillError) -> None:
-        """Wakes the trainer, and has the sidecar leave the group."""
+    def fail(self, failure: SwarmfillError) -> None:
+        """Wakes the trainer, and has the sidecar leave the group. Safe from any thread."""
         with self._steering:
             self._failures.append(failure)
             self._uncrowded.set()
