@@ -6,11 +6,11 @@
 A seed draws the group, two faults, and whether the second comes with the first or after it has
 healed. Within 15 s of the end, a step must have ended, and the group must have its voters and
 contributors back. Only members that needed no new pull count. It must then reach its calm pace.
-A simulated transfer keeps the rate at which it began, so no fault here fills a link for long.
 """
 
 import argparse
 import contextlib
+import itertools
 import logging
 import random
 import sys
@@ -37,10 +37,17 @@ def _isolate(world: World, names: list[str]) -> None:
     world.cut(names, world.workers)
 
 
+def slow_route(world: World, regions: str, share: float = 0.1) -> None:
+    """Each way, it carries that share of one sync's bytes in a sync's time."""
+    gbps = share * fault_table.needed_gbps(world)
+    world.network.route_gbps |= dict.fromkeys(itertools.permutations(regions), gbps)
+
+
 FAULTS: dict[str, Callable[[World], object]] = {
     "thin leader": lambda world: _thin(world, [fault_table.leader(world)], 0.15),
     "thin uplink": fault_table.thin_uplink,
     "thin uplinks": lambda world: _thin(world, [*world.workers][2:5], 0.5),
+    "choked uplinks": lambda world: _thin(world, [*world.workers][2:5], 0.01),
     "crawl": fault_table.FAULTS["crawl"],
     "pause": lambda world: world.pause(fault_table.victim(world), FAULT_S),
     "paused leader": lambda world: world.pause(fault_table.leader(world), FAULT_S),
@@ -48,6 +55,8 @@ FAULTS: dict[str, Callable[[World], object]] = {
     "outage": lambda world: _isolate(world, [*world.workers]),
     "cut": fault_table.cut,
     "cut at leader": fault_table.cut_at_leader,
+    "slow route": lambda world: slow_route(world, "bc"),
+    "slow route at leader": lambda world: slow_route(world, "ab"),
     "black hole": fault_table.black_hole,
     "black hole into": fault_table.black_hole_into,
 }
@@ -80,6 +89,7 @@ def warm_run(story: Story) -> Iterator[World]:
 def heal(world: World) -> None:
     world.heal()
     world.network.up_gbps.clear()
+    world.network.route_gbps.clear()
     fault_table.throttle(world, dict.fromkeys(world.workers, 10))
 
 

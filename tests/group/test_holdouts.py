@@ -87,7 +87,8 @@ def test_broken_routes_are_gone_round_and_every_other_value_counts_once(seed):
         reports, totals = circulate(view, plan, lambda a, b: (regions[a], regions[b]) in planted)
         if not reports.lacks:
             break
-        broken |= detours.apart(holdouts.find(reports, len(regions), "").edges, regions)
+        late = holdouts.find(reports, len(regions), "").edges
+        broken |= {(regions[sender], regions[receiver]) for sender, receiver in late}
         assert broken <= planted
     assert not reports.lacks and stripes.layout(view, plan).loses_nothing
     assert detour.muted == ({hole} if seed % 2 else set())

@@ -51,26 +51,6 @@ def test_an_outage_costs_no_owner_its_stripes():
         assert not any(leader.node.context.last_plan[0].unfit)
 
 
-@known("slow-route-drives-a-region-out.md")
-def test_a_slow_route_is_avoided_like_a_cut_one():
-    with run("abcabca") as world:
-        world.timeline.run(5)
-        network, free_at = world.network, {}
-        rate, stream_s = 0.1 * world.sync_bytes / 0.4 / network.scale, network.stream_s
-
-        def slowed(a, b, size):
-            usual_s, now = stream_s(a, b, size), world.timeline.now
-            if usual_s is None or {network.hosts[a].region, network.hosts[b].region} != {*"ab"}:
-                return usual_s
-            free_at[a, b] = max(free_at.get((a, b), 0), now) + size / rate
-            return max(usual_s, free_at[a, b] - now)
-
-        network.stream_s = slowed
-        world.timeline.run(15)
-        syncs = syncs_in(world, 10)
-        assert len(syncs) > 20 and all(each == world.workers.keys() for each in syncs)
-
-
 @known("cut-worker-stays-out.md")
 def test_a_worker_with_small_offers_counts_soon_after_its_cut():
     with run("abcab", sync_bytes=100_000) as world:

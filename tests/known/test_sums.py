@@ -14,17 +14,6 @@ def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
 
 
-@known("The routes into the region may be found in two waves.")
-def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
-    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate("abcd" * 2)]
-    for seed, at_s in (0, 5.2), (0, 5), (1, 5.2):
-        with streaming(hosts, 300_000, 8, seed) as world:
-            world.timeline.run(at_s)
-            sound = world.workers.keys() - fault_table.black_hole_into(world)
-            world.timeline.run(14)
-            assert not any(world.workers[name].all_waits() for name in sound)
-
-
 @known("It still lacks the last total, whose owner was the joiner.")
 def test_a_member_that_a_failing_joiner_has_held_up_does_not_rest():
     assert all(beside_a_hidden_joiner(after_s) <= {"w9"} for after_s in (1.3, 0.9, 1.7))

@@ -24,6 +24,9 @@ class WideNetwork(Network):
         super().__init__(*arguments)
         self.scale = self._bytes_per_byte
         self.up_gbps: dict[str, float] = {}
+        self.route_gbps: dict[tuple[str, str], float] = {}
+        """From one region to another. All their stripes and payloads share it."""
+        self._routed_until: dict[tuple[str, str], float] = {}
         self.far_loss = self.far_bytes = 0.0
         self.is_metered = True
         """Members know their links' rates at once, where real ones have to measure them."""
@@ -40,6 +43,22 @@ class WideNetwork(Network):
         gbps = self.hosts[name].gbps
         return self.up_gbps.get(name, gbps) * 119.5e6, gbps * 119.5e6
 
+    def rate(self, a: str, b: str) -> float:
+        route_gbps = self.route_gbps.get((self.hosts[a].region, self.hosts[b].region), math.inf)
+        return min(self.rates(a)[0], self.rates(b)[1], route_gbps * 119.5e6)
+
+    def rebook(self) -> None:
+        super().rebook()
+        self._routed_until = {r: at for r, at in self._routed_until.items() if r in self.route_gbps}
+
+    def _routed_s(self, a: str, b: str, size_bytes: float) -> float:
+        """How long these bytes wait for a slow route, and take on it."""
+        if (route := (self.hosts[a].region, self.hosts[b].region)) not in self.route_gbps:
+            return 0.0
+        now, own_s = self._timeline.now, size_bytes / (self.route_gbps[route] * 119.5e6)
+        self._routed_until[route] = max(self._routed_until.get(route, 0.0), now) + own_s
+        return self._routed_until[route] - now
+
     def stream_s(self, a: str, b: str, size: int) -> float | None:
         if not self.flows(a, b):
             return None
@@ -50,6 +69,7 @@ class WideNetwork(Network):
             busy[name] = max(busy.get(name, 0.0), now) + size_bytes / (share * rate)
         self.far_bytes += size_bytes * self.is_far(a, b)
         sent_s = max(up[a] - now, down[b] - now, self._starting_s(a, b, size_bytes))
+        sent_s = max(sent_s, self._routed_s(a, b, size_bytes))
         return sent_s + self.rtt_s(a, b) / 2 + self._repairs_s(a, b, size_bytes)
 
     def _starting_s(self, a: str, b: str, size_bytes: float) -> float:
@@ -98,7 +118,8 @@ class WideNetwork(Network):
         name, host, size_bytes = source.host.name, source.host, gigabits / 8e-9
         self.far_bytes += size_bytes * self.is_far(name, peer.host.name)
         source.host = dataclasses.replace(host, gbps=self.up_gbps.get(name, host.gbps))
-        super()._carry(source, peer, link, gigabits)
+        routed_s = self._routed_s(name, peer.host.name, size_bytes)
+        super()._carry(source, peer, link, gigabits, self._timeline.now + routed_s)
         source.host = host
 
 

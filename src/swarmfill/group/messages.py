@@ -255,6 +255,18 @@ class Cost(msgspec.Struct, frozen=True, array_like=True):
     total_s: Seconds
 
 
+MAX_LATE_EDGES = 1024
+
+
+class LateEdge(msgspec.Struct, frozen=True, array_like=True):
+    """Bytes wait on it, and it carries less than the sums need."""
+
+    sender: Text
+    receiver: Text
+    for_s: Seconds
+    is_still: bool
+
+
 class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The part of a heartbeat that can wait for the next one."""
 
@@ -311,6 +323,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
         dict[Text, tuple[Seconds, Seconds]], msgspec.Meta(max_length=MAX_REPORTED)
     ] = {}
     """Sent upward: the slowest links at or below the sender."""
+    late_edges: Annotated[tuple[LateEdge, ...], msgspec.Meta(max_length=MAX_LATE_EDGES)] = ()
+    """Sent upward: those that begin at or below the sender."""
 
 
 class Heartbeat(Message, frozen=True):
@@ -623,6 +637,12 @@ class Manifest(Message, frozen=True):
     """A slot before this one that is not `sure` will stay empty."""
 
 
+class Filling(Message, frozen=True):
+    """Between drivers: the streams of this key bring filler, which tries an avoided route."""
+
+    key: Annotated[bytes, msgspec.Meta(max_length=64)]
+
+
 class CallBack(Message, frozen=True):
     """Between drivers: dial the sender with this token, and serve that connection as a caller's."""
 
@@ -649,6 +669,7 @@ Body = (
     | Probing
     | Shipping
     | Manifest
+    | Filling
     | CallBack
     | Fingerprints
 )

@@ -10,7 +10,6 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits
-from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.events import Handover, Stage
 from swarmfill.group.leader import deadlines, detours, remedies, routes
 from swarmfill.group.leader.detours import Detours
@@ -120,7 +119,6 @@ def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():
 
 
 def test_a_black_hole_into_a_region_costs_only_its_own_work():
-    """An overlap of 8 is too short for that, which `known/test_sums.py` shows."""
     with run(sync_bytes=300_000) as world:
         assert costs_only_its_own_work(world, "black-hole-into") == view(world).slow_links.keys()
 
@@ -128,8 +126,6 @@ def test_a_black_hole_into_a_region_costs_only_its_own_work():
 def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken_routes(
     monkeypatch,
 ):
-    muted = Detours.muted
-
     def story():
         with run("abc" * 8, overlap=33) as world:
             hosts, slow = world.network.hosts, {f"w{n}" for n in range(18, 24)}
@@ -142,9 +138,8 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
             assert len(counted) > 10 and all(names >= hosts.keys() - slow for names in counted)
             assert not view(world).apart
 
-    # That over a third would be muted is a second guard.
-    monkeypatch.setattr(Detours, "muted", lambda self, more=(): [] if more else muted(self))
-    assert_needs_its_rule(story, routes, "_SLOW_SHARE", 0)
+    monkeypatch.setattr(routes.Routes, "_is_everywhere", lambda *_: False)  # A second guard.
+    assert_needs_its_rule(story, routes, "fewest_ends", lambda edges: len([*edges]))
 
 
 def test_a_member_whose_streams_always_seem_lost_does_not_void_every_sum():
@@ -158,17 +153,6 @@ def test_a_member_whose_streams_always_seem_lost_does_not_void_every_sum():
             assert len(world.ledger.contributors) - syncs >= 12
 
     assert_needs_its_rule(story, remedies, "_RENEWAL_S", 0)
-
-
-def test_members_that_trail_say_what_they_lack():
-    def story():
-        with run(sync_bytes=300_000, overlap=8) as world:
-            world.timeline.run(0.2)  # The hole opens while the region is receiving a total.
-            sound = world.workers.keys() - fault_table.black_hole_into(world)
-            world.timeline.run(8)
-            assert all(b - a < 1 for name in sound for a, b in world.workers[name].all_waits())
-
-    assert_needs_its_rule(story, Tallies, "_earlier_lacks", lambda *_: {})
 
 
 def test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes(monkeypatch):
@@ -221,7 +205,7 @@ def test_a_route_that_is_slow_is_gone_round_and_everybody_counts(monkeypatch):
             assert {frozenset(route) for route in view(world).apart} == {frozenset("bc")}
             assert last_syncs(world, 1) == [{*world.workers}]
 
-    assert_needs_its_rule(story, routes, "_SLOW_MEMBERS", 99)
+    assert_needs_its_rule(story, routes, "late_edges", lambda _: [])
 
 
 def test_nobody_else_is_blamed_for_slow_links_and_a_death():

@@ -54,7 +54,7 @@ class Follower:
         """The last since it made progress."""
         self.pace = LearnerPace(context)
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
-        self._began = self._answered_at = context.clock.now
+        self._began = self._answered_at = self._picked_at = context.clock.now
         self._refusals: set[str] = set()
         self._misses = 0
         self.fetcher = Fetcher(context)
@@ -247,7 +247,11 @@ class Follower:
         """It is dead, or it knows no more than this worker while somebody else does."""
         context = self._context
         if not context.peers.reachable(source):
-            return True
+            # Once all have failed, they take turns, since each refusal would cause the next dial.
+            is_in_vain = view is not None and self._misses > len(self.sources) > 0
+            return not is_in_vain or context.clock.now - self._picked_at > _STALL_S / len(
+                self.sources
+            )
         waited_s = context.clock.now - self._progress_at
         if view is None:
             return source.name != "" and source.state.index < 0 and waited_s > _STALL_S
@@ -278,7 +282,7 @@ class Follower:
         # this very worker.
         working = (each for each in usable if each in options or self._promising(each))
         self.source = next(working, usable[0] if usable else None)
-        self._progress_at = context.clock.now
+        self._progress_at = self._picked_at = context.clock.now
 
     def _add_members(self) -> None:
         context, view = self._context, self._view
@@ -344,6 +348,25 @@ class Follower:
         source = None if any(peer.state.index > view.index for peer in peers) else self.source
         return [*filter(None, (*(peer.address for peer in peers), source))]
 
+    def _far_suppliers(self, view: View) -> list[str]:
+        """While it struggles and no supplier in its region has the update: a member each of a few
+        further regions, since the route from the others' may be the slow part."""
+        context = self._context
+        if self._width == _SUPPLIERS or not context.ranked:
+            return []
+        ahead = (peer for peer in self.ahead_of(view.index) if peer.address in self.suppliers)
+        tried = {view.members[peer.name].region for peer in ahead if context.is_member(peer)}
+        if context.me.region in tried:
+            return []
+        unfit, turn = {*view.slow_links, *view.undialable}, context.topology.rank[context.me.name]
+        fit = (
+            [name for name in names if name in view.ranked and name not in unfit]
+            for region, names in view.trees.items()
+            if region not in (context.me.region, *tried)
+        )
+        chosen = (view.members[names[turn % len(names)]].address for names in fit if names)
+        return [*itertools.islice(chosen, _FEW)]
+
     def _fetch(self, view: View, most: int | None = None) -> None:
         """It works on the `most` oldest updates at once."""
         context, now = self._context, self._context.clock.now
@@ -366,7 +389,8 @@ class Follower:
         self.suppliers, self.whole_bytes = [], 0
         if self._is_tight():
             self.fetcher.sharers.replace(())
-            self.suppliers = [*dict.fromkeys(self._few_suppliers(view))]
+            self.suppliers = self._few_suppliers(view)
+            self.suppliers = [*dict.fromkeys((*self.suppliers, *self._far_suppliers(view)))]
             self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
             return
         spare = self._width
@@ -377,6 +401,7 @@ class Follower:
             spare -= address not in table or reachable(table[address])
             if not spare or len(self.suppliers) >= 2 * self._width:
                 break
+        self.suppliers = [*dict.fromkeys((*self.suppliers, *self._far_suppliers(view)))]
         asked = [table[at] for at in self.suppliers if at in table and reachable(table[at])]
         if context.ranked:  # A fast link is no use if it lacks the update too.
             asked = context.with_room([p for p in asked if p.state.index > view.index] or asked)

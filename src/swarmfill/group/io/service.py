@@ -19,7 +19,7 @@ import msgspec
 from swarmfill import _native, shortage
 from swarmfill.descent import Descent
 from swarmfill.errors import ProtocolError
-from swarmfill.group.allreduce import depot
+from swarmfill.group.allreduce import crossings, depot
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Shipped, Stage, Stepped
@@ -36,6 +36,7 @@ from swarmfill.group.messages import (
     Disconnect,
     Envelope,
     Examine,
+    Filling,
     Fingerprints,
     Heartbeat,
     Knock,
@@ -61,6 +62,7 @@ from swarmfill.net.machine import machine_id
 
 if TYPE_CHECKING:
     from swarmfill.group.io.exchanger import Exchanger
+    from swarmfill.group.io.sounder import Sounder
 
 T = TypeVar("T")
 
@@ -117,6 +119,7 @@ class GroupService:
         self._take, self._credentials = take, credentials
         self._knocks: set[asyncio.Task[None]] = set()
         self._exchanger: Exchanger | None = None
+        self._sounder: Sounder | None = None
         self._bell = socket.socketpair()
         """The exchanger's. It is opened now, since there may be no descriptor when that starts."""
         self._on_notice = on_notice
@@ -165,6 +168,8 @@ class GroupService:
                 task.cancel()
             if self._exchanger:
                 self._exchanger.close()
+            if self._sounder:
+                self._sounder.close()
             for end in self._bell:
                 end.close()
 
@@ -322,6 +327,10 @@ class GroupService:
         if isinstance(message.body, Manifest):
             self._take_manifest(address, name, message.run, message.body)
             return
+        if isinstance(message.body, Filling):
+            if (view := self._node.view) and view.run == message.run and name in view.members:
+                self._filler().notified(view.members[name], message.body)
+            return
         if isinstance(message.body, _BRIEF):
             self._turns.take(receive, received)
             return
@@ -359,7 +368,7 @@ class GroupService:
 
     # What the exchanger calls.
 
-    def announce(self, run: bytes, address: str, news: Shipping | Manifest) -> None:
+    def announce(self, run: bytes, address: str, news: Shipping | Manifest | Filling) -> None:
         incarnation = self._node.context.me.incarnation
         self._links.send(address, Envelope(run, incarnation, news), b"")
 
@@ -388,6 +397,8 @@ class GroupService:
         self._look_for_shortage()
         if self._exchanger:
             self._exchanger.tick()
+        if not self._turns.busy:
+            self._look_at_routes()
         for heard in self._links.survey():
             self._turns.take(functools.partial(self._node.heard, *heard))
         if not self._turns.busy:
@@ -396,6 +407,14 @@ class GroupService:
         elif self._turns.busy_s < _LEAST_BUSY_S + self._step_bytes / _LEAST_BYTES_PER_S:
             self._links.pulse()
         self._poll_soon()
+
+    def _look_at_routes(self) -> None:
+        context = self._node.context
+        rates = crossings.trials(context)
+        if self._exchanger:
+            context.late_sums = self._exchanger.late_edges({to.region for to in rates})
+        if rates or self._sounder:
+            context.late_trials = self._filler().tick(context.run, rates)
 
     def _tell(self, call: Callable[[float], None]) -> None:
         self._turns.take(call, lambda _: self._poll_soon())
@@ -473,6 +492,13 @@ class GroupService:
             takes = self._take, self._take_touched
             self._exchanger = Exchanger(self, *takes, self._links.traffic, self._bell)
         return self._exchanger
+
+    def _filler(self) -> Sounder:
+        if not self._sounder:
+            from swarmfill.group.io.sounder import Sounder
+
+            self._sounder = Sounder(self.announce)
+        return self._sounder
 
     def _send(self, message: Send) -> None:
         wait_s = 0.0

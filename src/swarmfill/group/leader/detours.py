@@ -2,17 +2,18 @@
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from swarmfill.group.allreduce.holdouts import Edge, cover
+from swarmfill.group.allreduce import crossings
+from swarmfill.group.allreduce.holdouts import Edge
 from swarmfill.group.context import Context
 from swarmfill.group.members.parted import parted_regions
+from swarmfill.group.messages import LateEdge
 
-_BROKEN_S, _LONGEST_BROKEN_S, _BROKEN_SUMS = 15.0, 120.0, 4
-"""A route is tried again after both, since sums may be further apart than that time. Each trial
-that fails doubles the time."""
+_HELD_S = 2 * crossings.WINDOW_S
+"""A route is avoided for so long after the last fact against it, since reports may be lost."""
 
 
 class Detour(NamedTuple):
@@ -24,17 +25,10 @@ class Detour(NamedTuple):
     """For each that is cut off from the roots but not muted: the region that passes its stripes."""
 
 
-def apart(
-    edges: Iterable[Edge], regions: Mapping[str, str], few: int = 1, ends: Mapping[str, float] = {}
-) -> set[Edge]:
-    """The routes on which more is lacking than so `few` members could account for, or than each
-    region's number of `ends`."""
-    routes: defaultdict[Edge, list[Edge]] = defaultdict(list)
-    for edge in edges:
-        if (route := (regions[edge[0]], regions[edge[1]]))[0] != route[1]:
-            routes[route].append(edge)
-    most = {route: max(few, round(min(ends.get(end, 0) for end in route))) for route in routes}
-    return {route for route in routes if cover(routes[route], "", most[route]) is None}
+def late_edges(context: Context) -> list[LateEdge]:
+    """All that have reached the leader."""
+    told = crossings.report(context, filter(context.is_member, context.peers.table.values()))
+    return [*{(edge.sender, edge.receiver): edge for edge in told}.values()]
 
 
 def detour(
@@ -80,14 +74,16 @@ class Detours:
         """A region whose members are all `unfit` owns nothing, so its routes do not matter."""
         self._context, self._unfit, self._sums = context, unfit, 0
         self.broken: dict[Edge, tuple[float, int]] = {}
-        """The time and the sum until which each route is avoided."""
-        self._broken_s: dict[Edge, float] = {}
+        """The time until which each route is avoided, and the last sum that renews that time."""
         self.avoid(context.view.apart)
         self.follow_heartbeats()
 
     def present(self, more: Collection[Edge] = ()) -> Detour:
         """As it would be if `more` routes were broken."""
-        if not (self.broken or more):
+        return self._round({*self.broken, *more})
+
+    def _round(self, routes: Collection[Edge]) -> Detour:
+        if not routes:
             return Detour()
         context, view = self._context, self._context.view
         regions = {name: region for region, names in view.trees.items() for name in names}
@@ -95,7 +91,7 @@ class Detours:
         relays = self._relays()
         owning = {regions[name] for name in heard if relays or name not in self._unfit}
         sizes = Counter(regions[name] for name in heard if regions[name] in owning)
-        return detour({*self.broken, *more}, sizes, context.me.region, relays)
+        return detour(routes, sizes, context.me.region, relays)
 
     def _relays(self) -> dict[str, str]:
         """The view's, less those that an earlier leader needed and this one does not."""
@@ -114,24 +110,44 @@ class Detours:
         return own in way.muted and any(a not in way.remote and b == own for a, b in self.broken)
 
     def avoid(self, routes: Iterable[Edge]) -> None:
-        now = self._context.clock.now
-        for route in sorted(routes):
-            for_s = min(2 * self._broken_s.get(route, _BROKEN_S / 2), _LONGEST_BROKEN_S)
-            self._broken_s[route] = for_s
-            self.broken[route] = now + for_s, self._sums + _BROKEN_SUMS
+        """Until a record has named them, and their trials have had the time to speak."""
+        self._hold(sorted(routes), self._sums + 1)
 
     def follow_heartbeats(self) -> bool:
-        """A route that does not even carry those needs no deadline and no trial. Says whether
-        there is a new one."""
-        before, until = len(self.broken), (self._context.clock.now + _BROKEN_S, self._sums + 1)
-        relayed = [(self._context.me.region, region) for region in self._relays()]
-        for a, b in (*parted_regions(self._context), *relayed):
-            for route in (a, b), (b, a):
-                self.broken[route] = max(until, self.broken.get(route, until))
+        """A route that does not even carry those needs no deadline. Says whether there is a new
+        one."""
+        before = len(self.broken)
+        self._hold(self._silent_routes(), self._sums)
         return len(self.broken) > before
 
     def end_sum(self) -> None:
         self.follow_heartbeats()
-        self._sums, now = self._sums + 1, self._context.clock.now
-        self._broken_s = {r: s for r, s in self._broken_s.items() if r in self.broken}
-        self.broken = {r: at for r, at in self.broken.items() if at[0] > now or at[1] > self._sums}
+        if self.broken:
+            self._hold([route for route, (_, n) in self.broken.items() if n >= self._sums], -1)
+            self._hold(self._failing_trials(), -1)
+        now, self._sums = self._context.clock.now, self._sums + 1
+        self.broken = {route: until for route, until in self.broken.items() if until[0] > now}
+
+    def _hold(self, routes: Iterable[Edge], last_sum: int) -> None:
+        for route in routes:
+            _, known = self.broken.get(route, (0.0, last_sum))
+            self.broken[route] = self._context.clock.now + _HELD_S, max(known, last_sum)
+
+    def _silent_routes(self) -> list[Edge]:
+        relayed = [(self._context.me.region, region) for region in self._relays()]
+        pairs = (*parted_regions(self._context), *relayed)
+        return [route for a, b in pairs for route in ((a, b), (b, a))]
+
+    def _failing_trials(self) -> list[Edge]:
+        """Those that most of their senders fail. One that moves, however slowly, mutes nobody."""
+        view, late = self._context.view, late_edges(self._context)
+
+        def fails(route: Edge, edges: list[LateEdge]) -> bool:
+            senders, receivers = ({*crossings.triers(view, region)} for region in route)
+            failed = {edge.sender for edge in edges if edge.receiver in receivers} & senders
+            return 2 * len(failed) > len(senders)
+
+        slow = [route for route in self.broken if fails(route, late)]
+        still = [route for route in slow if fails(route, [e for e in late if e.is_still])]
+        cut = {*still, *self._silent_routes()}
+        return slow if self._round({*cut, *slow}).muted <= self._round(cut).muted else still

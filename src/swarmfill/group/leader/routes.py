@@ -1,38 +1,40 @@
-"""Judges the routes between regions, before any member at their ends is blamed."""
+"""Judges the routes between regions, before any member at their ends is blamed.
+
+Its facts are the edges that their senders find late. A slow route is avoided if that mutes nobody,
+which means that its ends keep pace with a third region. Only a route that stands still may mute.
+See journal/slow-routes.md.
+"""
 
 from __future__ import annotations
 
-from collections import Counter
-from collections.abc import Collection, Iterable
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
 
-from swarmfill.group.allreduce import stripes
-from swarmfill.group.allreduce.holdouts import Edge, Holdouts
+from swarmfill.group.allreduce import crossings, stripes
+from swarmfill.group.allreduce.cells import MAX_SEATS
+from swarmfill.group.allreduce.holdouts import Edge, Holdouts, cover
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
-from swarmfill.group.leader import detours
-from swarmfill.group.leader.latecomers import Latecomers
-from swarmfill.group.messages import StripePlan
+from swarmfill.group.leader.detours import Detours, late_edges
+from swarmfill.group.messages import LateEdge, StripePlan
 
-_SLOW_MEMBERS = 2
-"""If so many could account for all that is late on a route, and it moves, it is not to blame."""
-_SLOW_SHARE, _DRASTIC_SHARE = 0.6, 0.8
-"""Nor is it if the first share of its ends could, since slow links in each region touch every
-route. It takes the second to mute over a third of the group."""
+_Routes = Mapping[Edge, list[LateEdge]]
 
 
 class Routes:
-    def __init__(self, context: Context, ways: detours.Detours, latecomers: Latecomers) -> None:
-        self._context, self._detours, self._latecomers = context, ways, latecomers
+    def __init__(self, context: Context, ways: Detours) -> None:
+        self._context, self._detours = context, ways
         self.must_hand_over = False
         """After the last verdict, the total cannot reach this worker's region."""
 
     def look(self, round: Round, plan: StripePlan, found: Holdouts | None) -> str:
         """Call it at every look. The reason for a new plan, if a route gives one."""
-        self.must_hand_over = False
-        ways = self._detours
+        ways, self.must_hand_over = self._detours, False
         if ways.follow_heartbeats() and {*ways.present().remote} != {*plan.remote}:
             return "a route carries no heartbeats"
-        return ""
+        # With no pace to keep, the tail of any large sum would pass for a slow route.
+        return self._judge(plan, crossings.WINDOW_S) if plan.needed_rate else ""
 
     def blame(
         self,
@@ -44,33 +46,80 @@ class Routes:
     ) -> str:
         """Call it before these `overdue` owners are blamed. The reason for a new plan, if routes
         are at fault instead. The `slow` members have slow links."""
-        routes = self._broken(plan, found, {*overdue}, {*slow}, are_cold) if overdue else ()
-        if not routes:
+        return self._judge(plan, 0.0, slow) if overdue else ""
+
+    def _judge(self, plan: StripePlan, least_s: float, slow: Collection[str] = ()) -> str:
+        """Once one route has been late for `least_s`, all that are late go with it."""
+        context, ways = self._context, self._detours
+        if context.clock.now < context.backs_off_until or not (late := late_edges(context)):
             return ""
-        self._detours.avoid(routes)
-        self.must_hand_over = self._detours.is_leader_deaf()
-        return f"routes are late: {', '.join(f'{a} to {b}' for a, b in sorted(routes))}"
+        owners = stripes.owners(context.view, plan).keys() & context.view.members.keys()
+        routes = self._by_route(late, owners - {*slow})
+        found = self._mostly(routes, owners, 0, least_s)
+        if found and not {*ways.muted(found)} <= {*ways.muted()}:
+            still = {route: [e for e in edges if e.is_still] for route, edges in routes.items()}
+            found = self._mostly(still, owners, 1, least_s)
+            found = found if all(map(context.trusts, ways.muted(found))) else set()
+        if not found or self._is_everywhere(routes, owners):
+            return ""
+        ways.avoid(found)
+        self.must_hand_over = ways.is_leader_deaf()
+        return f"routes are late: {', '.join(f'{a} to {b}' for a, b in sorted(found))}"
 
-    def _broken(
-        self, plan: StripePlan, found: Holdouts, overdue: set[str], slow: set[str], are_cold: bool
-    ) -> set[Edge]:
-        """Those that stand still, or else those on which many owners are `overdue`."""
-        context = self._context
-        layout = stripes.layout(context.view, plan)
-        regions = {name: cell.region for name, cell in layout.homes.items()}
-        counts = Counter(regions[name] for name in layout.owners)
-        crossing = len(stripes.duties(context.view, plan, context.me.name)) / len(counts)
-        edges = {edge for edge in found.edges if slow.isdisjoint(edge)}
-        late = [edge for edge in edges if not (overdue.isdisjoint(edge) or are_cold)]
+    def _by_route(self, late: list[LateEdge], sound: set[str]) -> _Routes:
+        """An owner that is late within its own region too answers for all its edges."""
+        members, routes = self._context.view.members, defaultdict[Edge, list[LateEdge]](list)
+        for edge in late:
+            if {edge.sender, edge.receiver} <= sound:
+                routes[members[edge.sender].region, members[edge.receiver].region].append(edge)
+        near = [edge for a, b in [*routes] if a == b for edge in routes.pop((a, b))]
+        blamed = {*(cover(map(_ends, near), "", len(near)) or ())}
+        return {
+            route: [edge for edge in edges if blamed.isdisjoint(_ends(edge))]
+            for route, edges in routes.items()
+            if route not in self._detours.broken
+        }
 
-        def apart(lacking: Iterable[Edge], few: int, share: float) -> set[Edge]:
-            ends = {region: share * (min(count, crossing) - 1) for region, count in counts.items()}
-            return detours.apart(lacking, regions, few, ends)
+    def _mostly(self, routes: _Routes, owners: set[str], few: int, least_s: float) -> set[Edge]:
+        """Those whose late edges take over so `few` members to account for, and two thirds of the
+        smaller end's owners."""
+        view = self._context.view
 
-        sure = apart(edges & found.still, 1, _SLOW_SHARE)
-        alike = apart(edges & found.still, 0, _SLOW_SHARE / 3)
-        # A route out of or into the same region needs less proof, since it has the same cause.
-        still = {(a, b) for a, b in alike if any(a == c or b == d for c, d in sure)}
-        routes = (still or apart(late, _SLOW_MEMBERS, _SLOW_SHARE)) - self._detours.broken.keys()
-        is_drastic = len(self._detours.muted(routes)) > self._latecomers.most_resting()
-        return routes if not is_drastic or routes & apart(edges, 0, _DRASTIC_SHARE) else set()
+        def is_late(route: Edge, for_s: float) -> bool:
+            count = min(len(crossings.witnesses(view, region, owners)) for region in route)
+            ends = fewest_ends(edge for edge in routes[route] if edge.for_s >= for_s)
+            return ends > few and 3 * ends >= 2 * count
+
+        is_time = any(is_late(route, least_s) for route in routes)
+        return {route for route in routes if is_time and is_late(route, 0.0)}
+
+    def _is_everywhere(self, routes: _Routes, owners: set[str]) -> bool:
+        """No two of three or more regions are on time with each other, so none stands out."""
+        regions = sorted({self._context.view.members[name].region for name in owners})
+        pairs = itertools.combinations(regions, 2)
+        both_ways = ([*routes.get((a, b), ()), *routes.get((b, a), ())] for a, b in pairs)
+        return len(regions) > 2 and all(cover(map(_ends, e), "", 1) is None for e in both_ways)
+
+
+def fewest_ends(edges: Iterable[LateEdge]) -> int:
+    """How many members it takes to account for these edges of one route.
+
+    That is the size of their largest matching. A greedy cover may be larger, and blame a route.
+    """
+    receivers, matched = defaultdict[str, list[str]](list), dict[str, str]()
+    for edge in edges:
+        receivers[edge.sender].append(edge.receiver)
+
+    def match(sender: str, seen: set[str]) -> bool:
+        for name in itertools.filterfalse(seen.__contains__, receivers[sender]):
+            seen.add(name)
+            if name not in matched or match(matched[name], seen):
+                matched[name] = sender
+                return True
+        return False
+
+    return sum(match(sender, set()) for sender in [*receivers][:MAX_SEATS])
+
+
+def _ends(edge: LateEdge) -> Edge:
+    return edge.sender, edge.receiver

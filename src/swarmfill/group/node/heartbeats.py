@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 
 from swarmfill.group import bits
+from swarmfill.group.allreduce import crossings
 from swarmfill.group.allreduce.broadcast import scarce_holders
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
@@ -110,6 +111,8 @@ class Heartbeats:
         has_majority = quorate or (context.voter and not doubts)
         if view.members or delivered:  # The trainer gets the last step before it hears of the end.
             self.stalls.poll(replica, has_majority, self._informant(upstream, attached, follower))
+        if self.stalls.inquorate_since:
+            crossings.note_outage(context, self.stalls.inquorate_since)
         missing = self._missing()
         parent = context.topology.parent(context.me.name)
         orphan = attached and upstream is not None and upstream != parent
@@ -200,6 +203,9 @@ class Heartbeats:
             passed_over=shared.passed_over if replica.office else (),
             learners=shared.learners if shared.hears_of_learners(peer.name) else (),
             link_times=context.link_times.report(below) if upward else {},
+            late_edges=crossings.report(context, map(context.peer, shared.children))
+            if upward
+            else (),
         )
 
     def _send(self, peer: Peer, state: PeerState, gossip: Gossip | None) -> None:

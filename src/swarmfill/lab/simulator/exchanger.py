@@ -12,6 +12,7 @@ from typing import Protocol, cast
 
 from swarmfill.group.allreduce import checksums
 from swarmfill.group.allreduce.attempts import Headway
+from swarmfill.group.allreduce.crossings import Gauge, Late
 from swarmfill.group.allreduce.deposits import Consignment, Departures
 from swarmfill.group.allreduce.depot import Intake, Stock
 from swarmfill.group.allreduce.series import Series
@@ -108,6 +109,8 @@ class Exchanger:
         self._keys, self._departures, self._told_at = itertools.count(), Departures(), 0.0
         self._stocks: dict[str, Stock[memoryview]] = {}
         self._closed: set[tuple[str, bytes]] = set()
+        self._gauges: dict[str, Gauge] = {}
+        self._last: Exchange | None = None
 
     def pursue(self, exchange: Exchange | None, dispatch: Dispatch | None = None) -> None:
         step, before, self._dispatch = self._step, self._dispatch, dispatch
@@ -133,6 +136,20 @@ class Exchanger:
             self._told_at = now
             for to, consignment in self._consignments.items():
                 self._announce(to.name, consignment.manifest)
+
+    def late_edges(self) -> Late:
+        """Call it at every tick."""
+        now, sums, last = self._world.timeline.now, self.sums, self._last
+        waiting = [name for name in last.peers if sums.is_waiting(name)] if last else []
+        self._gauges = {name: self._gauges.get(name) or Gauge() for name in waiting}
+        late = {}
+        for name, gauge in self._gauges.items():
+            assert last
+            count = sum(name == duty.parent or name in duty.followers for duty in last.duties)
+            needed_rate = last.plan.needed_rate * count / len(last.duties)
+            if lateness := gauge.look(now, True, sums.arrived_bytes(name), needed_rate):
+                late[name] = lateness
+        return late
 
     def _peer(self, name: str) -> Driver | None:
         return cast("Driver | None", self._world.network.listening.get(name))
@@ -219,6 +236,8 @@ class Exchanger:
         oldest = exchange.plan.round - 2 * KEPT_STEPS
         self._waiting = {tag: each for tag, each in self._waiting.items() if each[0] >= oldest}
         renewed = exchange.members if exchange.plan.fresh else exchange.renewed
+        self._gauges = {name: each for name, each in self._gauges.items() if name not in renewed}
+        self._last = exchange
         if renewed and self._dispatch:
             self.sums.recall(lambda _: False, renewed)
             self._renew(renewed)

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from swarmfill.group.io.dialing import KNOCK_S
 from swarmfill.group.messages import Aside, Probe, Send, Warm
+from swarmfill.lab.simulator.bookings import Bookings
 from swarmfill.lab.simulator.model import GRADIENT, Host, Job
 from swarmfill.lab.simulator.timeline import Lane, Timeline
 from swarmfill.net.link import HANDSHAKE_S
@@ -81,6 +82,24 @@ class Network:
         """Sent and received, for each host."""
         self._sending_until: dict[str, float] = {}
         self._receiving_until: dict[str, float] = {}
+        self.bookings = Bookings(timeline, self.rate)
+
+    def rate(self, a: str, b: str) -> float:
+        """The bytes a second that can pass from one to the other."""
+        return min(self.hosts[a].gbps, self.hosts[b].gbps) / 8e-9
+
+    def rebook(self) -> None:
+        """What is left of each transfer goes at its links' present rates, if those are higher."""
+        sooner, factors = self.bookings.sooner, self.bookings.hasten()
+        for end, busy in enumerate((self._sending_until, self._receiving_until)):
+            for name in busy.keys() & {pair[end] for pair in factors}:
+                busy[name] = sooner(
+                    busy[name], min(f for p, f in factors.items() if p[end] == name)
+                )
+        for (a, b), factor in factors.items():
+            if a in self.listening and (link := self.listening[a].links.get(b)):
+                link.free_at = sooner(link.free_at, factor)
+                link.arrival_at = sooner(link.arrival_at, factor)
 
     def rtt_s(self, a: str, b: str) -> float:
         near = b in self.hosts and self.hosts[a].region == self.hosts[b].region
@@ -192,7 +211,7 @@ class Network:
                 return
             if draw() < weather.lateness:
                 delay_s += draw() * weather.late_s
-        peer.lane.later(delay_s, self._arrive, *arrival)
+        self.bookings.later((name, address), peer.lane, delay_s, self._arrive, *arrival)
 
     def disconnect(self, source: Endpoint, address: str) -> None:
         link, name = source.links.get(address), source.host.name
@@ -229,15 +248,19 @@ class Network:
         if left_at <= link.ended_at:
             peer.on_message(sender, send)
 
-    def _carry(self, source: Endpoint, peer: Endpoint, link: Link, gigabits: float) -> None:
-        """An update takes its turn on the link, and on the network card at each end."""
-        began, now = link.free_at, self._timeline.now
+    def _carry(
+        self, source: Endpoint, peer: Endpoint, link: Link, gigabits: float, until: float = 0.0
+    ) -> None:
+        """An update takes its turn on the link, and on the network card at each end. It is not
+        through before `until`."""
+        began, now, link.free_at = link.free_at, self._timeline.now, max(link.free_at, until)
         for host, busy in ((source.host, self._sending_until), (peer.host, self._receiving_until)):
             busy[host.name] = max(busy.get(host.name, 0.0), now) + gigabits / host.gbps
             link.free_at = max(link.free_at, began + gigabits / host.gbps, busy[host.name])
+        pair = source.host.name, peer.host.name
         for tick in range(1, 1 + int((link.free_at - began) / _PROGRESS_S)):
             at = began + link.delay_s + tick * _PROGRESS_S
-            peer.lane.later(at - now, self._trickle, source, peer)
+            self.bookings.later(pair, peer.lane, at - now, self._trickle, source, peer)
 
     def _trickle(self, source: Endpoint, peer: Endpoint) -> None:
         if not source.lane.dead and self.passes(source.host.name, peer.host.name):

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 from swarmfill.group import events
+from swarmfill.group.allreduce import crossings
 from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.catchup.learner import LARGE_BYTES
 from swarmfill.group.exchange import Exchange
@@ -19,6 +20,7 @@ from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.exchanger import Exchanger
 from swarmfill.lab.simulator.model import GRADIENT, Host
 from swarmfill.lab.simulator.network import Link
+from swarmfill.lab.simulator.sounder import Sounder
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.serve import ipc
@@ -50,6 +52,7 @@ class Sidecar:
             self.node.context.bulky_bytes = 1
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
+        self._sounder = Sounder(world, self.lane, host.name)
         self.on_shipped: Callable[[events.Shipped | events.Deferred], None] = lambda _: None
         self.deciding_s = 0.0
         """Real processor time, for benchmarks. Nothing simulated depends on it."""
@@ -114,6 +117,9 @@ class Sidecar:
     def _tick(self) -> None:
         self.lane.later(TICK_S, self._tick)
         self.exchanger.tick()
+        context = self.node.context
+        context.late_sums = self.exchanger.late_edges()
+        context.late_trials = self._sounder.tick(crossings.trials(context))
         self._poll()
         steps = len(self._world.checker.step_times)
         quiet = steps == self._steps > 1 and self.node.view and not self.stalled

@@ -31,6 +31,8 @@ class Streams:
         self._queues = defaultdict[str, deque[Shipment]](deque)
         self._sending: dict[str, object] = {}
         """The label of what is on the link, or None while nothing can pass."""
+        self._carried: dict[str, tuple[int, int, float, float]] = {}
+        """The bytes before the last shipment, its size, when it began and how long it takes."""
 
     @property
     def unsent(self) -> set[object]:
@@ -39,6 +41,14 @@ class Streams:
 
     def is_moving(self, to: str) -> bool:
         return self._sending.get(to) is not None and not self._lane.stops
+
+    def is_waiting(self, to: str) -> bool:
+        return to in self._sending
+
+    def arrived_bytes(self, to: str) -> int:
+        before_bytes, size_bytes, began, sent_s = self._carried.get(to, (0, 0, 0.0, 0.0))
+        passed_s = self._world.timeline.now - began
+        return before_bytes + int(size_bytes * min(passed_s / sent_s, 1) if sent_s else size_bytes)
 
     def ship(self, to: str, shipment: Shipment) -> None:
         bisect.insort(self._queues[to], shipment, key=lambda each: each.sink)
@@ -59,6 +69,8 @@ class Streams:
         """What a cut holds up is sent when it ends. A stream that is reset loses its stripe."""
         queue, network = self._queues[to], self._world.network
         self._sending.pop(to, None)
+        carried_bytes = sum(self._carried.pop(to, (0, 0))[:2])
+        self._carried[to], pair = (carried_bytes, 0, 0.0, 0.0), (self._name, to)
         while queue and (peer := network.listening.get(to)):
             if not network.flows(self._name, to):
                 self._sending[to] = None
@@ -66,9 +78,10 @@ class Streams:
                 return
             label, size_bytes, land, _ = queue.popleft()
             if (delay_s := network.stream_s(self._name, to, size_bytes)) is not None:
-                peer.lane.later(delay_s, land)
+                network.bookings.later(pair, peer.lane, delay_s, land)
                 self._sending[to] = label
                 sent_s = max(delay_s - network.rtt_s(self._name, to) / 2, 0.0)
-                self._lane.later(sent_s, self._send, to)
+                self._carried[to] = carried_bytes, size_bytes, self._world.timeline.now, sent_s
+                network.bookings.later(pair, self._lane, sent_s, self._send, to)
                 return
         queue.clear()

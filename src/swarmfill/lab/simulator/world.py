@@ -121,6 +121,7 @@ class World:
         self.network.blocked.clear()
         self.network.send_shares.clear()
         self.network.weather = None
+        self.timeline.later(0.0, self.network.rebook)  # The caller may restore rates too.
 
     def troubled(self, name: str) -> bool:
         """It is paused or cut off, or has only just been."""

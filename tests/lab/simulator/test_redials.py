@@ -1,16 +1,11 @@
-"""A standby beside a stopped run should wait quietly."""
+"""A standby beside a stopped run waits quietly."""
 
 from unittest import mock
-
-import pytest
 
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import group, take_steps
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/standby-redials-the-dead.md", strict=True, raises=AssertionError
-)
 def test_a_standby_dials_dead_members_only_now_and_then():
     take_steps(world := group("aaa"), 2)
     standby = world.join(Host("p"), standby=True)

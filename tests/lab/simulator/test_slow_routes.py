@@ -1,0 +1,124 @@
+"""A route is avoided while its senders find it late, and filler shows when it has healed."""
+
+import itertools
+from unittest import mock
+
+import pytest
+
+from benchmarks.group import fault_pairs, fault_table
+from benchmarks.group.streamed.run import streaming
+from swarmfill.group.allreduce import crossings
+from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.leader.detours import Detours
+from swarmfill.group.leader.routes import Routes
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import assert_needs_its_rule, view
+
+
+def run(regions="abcabca", overlap=16, seed=0):
+    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate(regions)]
+    return streaming(hosts, 300_000, overlap, seed)
+
+
+def avoided_within(world, seconds):
+    """The routes that the log names at each half second."""
+    seen = []
+    for _ in range(2 * seconds):
+        world.timeline.run(0.5)
+        seen.append({"".join(sorted(route)) for route in view(world).apart})
+    return seen
+
+
+def a_slow_route_costs_nothing(regions="abcabca", route="ab", share=0.1):
+    with run(regions) as world:
+        world.timeline.run(5)
+        fault_pairs.slow_route(world, route, share)
+        world.timeline.run(8)
+        before = len(world.ledger.contributors)
+        assert avoided_within(world, 16) == [{route}] * 32  # No sum has been a trial.
+        fault_pairs.heal(world)
+        assert avoided_within(world, 15)[-6:] == [set()] * 6
+        syncs = [names for _, names in world.ledger.contributors[before:]]
+        assert len(syncs) > 70 and all(each == world.workers.keys() for each in syncs)
+        assert not any(worker.all_waits() for worker in world.workers.values())
+
+
+def test_a_slow_route_is_avoided_like_a_cut_one_and_only_until_it_has_healed():
+    assert_needs_its_rule(a_slow_route_costs_nothing, crossings, "trials", lambda _: {})
+
+
+@pytest.mark.parametrize(
+    ("regions", "route", "share"), [("abc", "bc", 0.02), ("abcd" * 2, "bc", 0.3)]
+)
+def test_so_it_is_between_lone_members_and_if_it_is_nearly_fast_enough(regions, route, share):
+    a_slow_route_costs_nothing(regions, route, share)
+
+
+def test_a_route_that_was_cut_before_an_outage_is_used_soon_after_that():
+    story = fault_pairs.Story("cut at leader", "outage", False, "abcabca", seed=60000108)
+    with fault_pairs.warm_run(story) as world:
+        for fault, calm_s in (story.first, 5), (story.second, fault_pairs.BACK_S):
+            fault_pairs.FAULTS[fault](world)
+            world.timeline.run(fault_pairs.FAULT_S)
+            fault_pairs.heal(world)
+            world.timeline.run(calm_s)
+        assert not view(world).apart
+
+
+def test_no_route_is_blamed_while_all_far_streams_stall():
+    def story():
+        with run("abc" * 3) as world:
+            world.timeline.run(5)
+            pairs = itertools.permutations(world.workers, 2)
+            world.network.blocked |= {pair for pair in pairs if world.network.is_far(*pair)}
+            world.timeline.later(3, world.heal)
+            assert not any(avoided_within(world, 6))
+
+    assert_needs_its_rule(story, Routes, "_is_everywhere", lambda *_: False)
+
+
+def test_no_route_is_blamed_for_the_streams_that_back_off_after_an_outage():
+    def story():
+        with run() as world:
+            world.timeline.run(5)
+            world.cut(world.workers, world.workers)
+            world.timeline.run(8)
+            world.heal()
+            regions = (fault_table.region(world, each) for each in "bc")
+            world.network.blocked |= {*itertools.product(*regions)}  # Theirs retry last.
+            world.timeline.later(6, world.heal)
+            with mock.patch.object(
+                Detours, "avoid", autospec=True, side_effect=Detours.avoid
+            ) as avoid:
+                world.timeline.run(10)
+            assert not any(("b", "c") in routes for (_, routes), _ in avoid.call_args_list)
+
+    assert_needs_its_rule(story, crossings, "note_outage", lambda *_: None)
+
+
+def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
+    for seed, at_s in (0, 5.2), (0, 5), (1, 5.2):
+        with run("abcd" * 2, 8, seed) as world:
+            world.timeline.run(at_s)
+            sound = world.workers.keys() - fault_table.black_hole_into(world)
+            world.timeline.run(14)
+            assert not any(world.workers[name].all_waits() for name in sound)
+
+
+def test_a_region_that_is_behind_catches_up_through_a_third():
+    def story():
+        with run("abc" * 2, overlap=33) as world:
+            world.timeline.run(5)
+            behind = fault_table.region(world, "b")
+            fault_pairs.slow_route(world, "ab", 0.02)
+            fault_table.throttle(
+                world, dict.fromkeys(behind, 0.03 * fault_table.needed_gbps(world))
+            )
+            world.timeline.run(10)
+            fault_table.throttle(world, dict.fromkeys(behind, 10))
+            world.heal()
+            world.timeline.run(4)
+            assert all(world.workers[name].node.view.step > view(world).step - 4 for name in behind)
+            assert all(world.workers[name].life.pulls == 1 for name in behind)
+
+    assert_needs_its_rule(story, Follower, "_far_suppliers", lambda *_: [])
