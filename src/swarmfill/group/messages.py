@@ -11,9 +11,8 @@ import msgspec
 from swarmfill.group.events import (
     MAX_DEPOSITS,
     Cause,
-    Dissent,
     Flaw,
-    Handover,
+    Logged,
     Parting,
     RootReport,
     Slots,
@@ -538,9 +537,9 @@ class Knocked(Message, frozen=True):
 
 
 class Motion(Message, frozen=True):
-    """Asks the leader to log a dissent or a handover. It is repeated until a record holds it."""
+    """Asks the leader to log something. It is repeated until a record holds that."""
 
-    entry: Dissent | Handover
+    entry: Logged
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
 
 

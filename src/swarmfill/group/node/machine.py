@@ -88,7 +88,7 @@ class Node:
         self._displacements: dict[int, int] = {}
         """For each namesake's process, by one of its incarnations. Whoever began it starts at 1."""
         self._repeated_at = 0.0
-        self._motions: dict[events.Dissent | events.Handover, bytes] = {}
+        self._motions: dict[events.Logged, bytes] = {}
         """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
         self.succession = recovery.Succession(context)
@@ -207,7 +207,7 @@ class Node:
                 seconds.ask(context, command)
                 if not context.member:
                     self._knocker.walled()
-            case events.Dissent() | events.Handover():
+            case events.Dissent() | events.Edit() | events.Handover():
                 self._motions[command] = context.run
                 self._send_motions()
             case events.Stranded():
@@ -586,13 +586,7 @@ class Node:
     def _send_motions(self) -> None:
         context = self.context
         for entry, run in [*self._motions.items()] if self.replica else ():
-            view = context.view
-            logged = (
-                entry in view.dissents
-                if isinstance(entry, events.Dissent)
-                else not view.awaits(entry)
-            )
-            if logged or run != context.run:
+            if run != context.run or not context.view.lacks(entry):
                 del self._motions[entry]
             elif self.replica:
                 report(context, self.replica, self._follower, Motion(entry, REQUEST_HOPS))
