@@ -121,6 +121,11 @@ class Seals:
         """Unlike `broken`, it holds all through a repair, and after one that has failed."""
         return bool(self._broken) or self._unrepaired
 
+    @property
+    def is_exposed_damaged(self) -> bool:
+        """Whether the damage is in anything but its `own` tensors, and so may have been used."""
+        return not self.broken.isdisjoint({COMMON, *self.exposed})
+
     def is_altered(self) -> bool:
         """Whether other values that were found in the exposed part groups are still there."""
         with self._lock:

@@ -9,8 +9,8 @@ from swarmfill.torch import StreamingDiLoCo
 STEPS, PARTS = 12, 4
 
 
-def build(precision):
-    model = torch.nn.ParameterList([torch.zeros(PARTS, 256)])
+def build(precision, values=256):
+    model = torch.nn.ParameterList([torch.zeros(PARTS, values)])
     options = {"inner_steps": 8, "parts": PARTS, "overlap": 1, "precision": precision}
     optimizer = torch.optim.SGD(model.parameters(), 1.0)
     return model, StreamingDiLoCo(model, optimizer, outer_momentum=0, **options)
@@ -60,3 +60,29 @@ def test_each_of_its_steps_reaches_each_weight_once(configs, of_its_offer, preci
         assert lost and worker.statistics().reloads == 1
         (synced,) = replica.synced().values()
     assert torch.allclose(synced, torch.full_like(synced, steps), atol=0.3)
+
+
+@pytest.mark.parametrize("row", [0, 1], ids=["weights", "momentum"])
+def test_a_repair_costs_only_the_damaged_parts_work(configs, row):
+    (_, founder), (model, replica) = (build(torch.float32, 1 << 16) for _ in "ab")
+    with founder.found(configs[0]), replica.join(configs[1]) as worker:
+
+        def step(size):
+            (-size * model[0].sum()).backward()
+            return worker.commit()
+
+        while worker.name not in step(0.0).contributors:
+            pass
+        commits = [step(1.0) for _ in range(STEPS)]
+        with replica._synced.lock:
+            part = (replica._synced.syncs + 2) % PARTS
+            replica._synced.arrays[part][row, 7] += 1e30
+        while not any(each.reloaded for each in commits):
+            commits.append(step(1.0))
+        counted = 0
+        while counted < 3 * PARTS:
+            counted += worker.name in step(0.0).contributors
+        (synced,) = replica.synced().values()
+    others = synced[[each for each in range(PARTS) if each != part]]
+    assert torch.allclose(others, torch.full_like(others, len(commits)), atol=0.3)
+    assert 0 < synced[part].min() <= synced[part].max() < len(commits) + 0.3

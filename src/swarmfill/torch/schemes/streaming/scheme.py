@@ -217,8 +217,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         """Of the latest worker."""
         self._waited_s = self._round_began = 0.0
         self._excuses = Excuses()
-        self._copied: set[int] = set()
-        """The parts that have been copied into the model, and not checked since."""
         self._late: dict[int, torch.Tensor | None] = {}
         """The shifts of the syncs that landed after the last commit of a worker that has left."""
         accept_plain_names(model)
@@ -264,7 +262,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
         self._recount()
-        self._copied.clear()  # The parts have no seals to be checked against yet.
+        self._synced.copied.clear()  # The parts have no seals to be checked against yet.
         return super()._found(config, size, step)
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
@@ -286,7 +284,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _adopt(self, offered: Mapping[str, memoryview]) -> Collection[str]:
         """An early copy may have been verified long ago, so its parts are checked again."""
-        self._copied.update(range(len(self._synced.arrays)))
+        self._synced.copied.update(range(len(self._synced.arrays)))
         return self._synced.adopt(offered)
 
     @property
@@ -402,25 +400,20 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         """Does during the first step what its commit would otherwise have to do."""
 
         def check() -> None:
-            while not is_over.wait(_LOCK_PAUSE_S) and self._check_next_copied():
+            while not is_over.wait(_LOCK_PAUSE_S) and self._synced.check_next_copied():
                 pass
 
         is_over = threading.Event()
         thread = threading.Thread(target=check, name="swarmfill-check", daemon=True)
-        has_started = bool(self._copied and self._synced.arrays) and shortage.try_start(thread)
+        has_started = bool(self._synced.copied and self._synced.arrays) and shortage.try_start(
+            thread
+        )
         try:
             yield
         finally:
             is_over.set()
             if has_started:
                 thread.join()
-
-    def _check_next_copied(self) -> bool:
-        """An offer takes the same lock, so none is made before the last check has ended."""
-        with self._synced.lock:
-            if has_any := bool(self._copied):
-                self._synced.check(self._copied.pop())
-            return has_any
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Takes one inner step. It waits only when a sync is more than `overlap` steps late."""
@@ -585,8 +578,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return is_ruined
 
     def _copy(self, sync: int) -> tuple[Copy[torch.Tensor], buffers.Values]:
-        while self._copied:  # Damage that the model was given would spoil its offer for any part.
-            self._check_next_copied()
+        while (
+            self._synced.copied
+        ):  # Damage that the model was given would spoil its offer for any part.
+            self._synced.check_next_copied()
         part = self._schedule.part(sync)
         copy = self._synced.new_copy(part, self._live.dtype_of(part))
         self._live.read(part, copy.values)
@@ -605,19 +600,23 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._averaged.merge(windows.at(sync), sync)
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
+        """While a part is damaged, it reads no synced weights, so that the model stays sound."""
         spare = None
         for part, shift in shifts.items():
             if shift is None:
-                spare = self._reset(part, spare)
+                with self._synced.lock:
+                    self._synced.missed[part] = None
             else:
                 self._live.add(part, shift)
                 self._synced.give_back(shift)
         for part in list(self._synced.missed):
+            if self._synced.seals.damaged:
+                break
             if self._synced.missed[part] is None:
                 spare = self._reset(part, spare)
             else:
                 self._live.add(part, self._synced.take_missed(part))
-                self._copied.add(part)
+                self._synced.copied.add(part)
 
     def _begin_training(self) -> None:
         """Overwrites the parts that a joiner has missed, before its first step goes into them."""
@@ -655,6 +654,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _restart(self) -> None:
         self._averaged.restart()
+        self._synced.is_model_damaged = False
         spare, written = None, self._landing.take()
         parts = [part for part in range(self._schedule.parts) if part not in written]
         if self._sync_thread and self._synced.is_untrained and self._synced.arrays:
@@ -680,7 +680,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 with synced.lock:  # An optimizer's own copy must get the same values.
                     self._live.write_landed(part, synced.weights(part), part in written)
                 time.sleep(_LOCK_PAUSE_S)
-        self._copied.update(parts)
+        self._synced.copied.update(parts)
 
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
         """Overwrites one part of the model with the group's weights, and returns a spare copy.
@@ -692,7 +692,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._live.write(part, spare := synced.take_weights(part, spare))
         else:
             self._live.write(part, synced.weights(part))
-        self._copied.add(part)
+        self._synced.copied.add(part)
         return spare
 
 

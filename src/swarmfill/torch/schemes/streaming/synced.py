@@ -67,6 +67,10 @@ class Synced(OuterState):
         to keep. `lock` guards it too."""
         self.is_untrained = False
         """The trainer has joined and taken no step, so its live weights hold nothing to keep."""
+        self.copied: set[int] = set()
+        """The parts that have been copied into the model, and not checked since."""
+        self.is_model_damaged = False
+        """One of those has failed its check, and the model has not been written anew since."""
         self.is_budgeted = False
         """There was room for its own pages once. A join that has failed since may have taken it."""
         self.dropped: Collection[int] = ()
@@ -167,6 +171,13 @@ class Synced(OuterState):
         with self.lock:
             return self.seals.check(self.names[part])
 
+    def check_next_copied(self) -> bool:
+        """An offer takes the same lock, so none is made before the last check has ended."""
+        with self.lock:
+            if has_any := bool(self.copied):
+                self.is_model_damaged |= not self.check(self.copied.pop())
+            return has_any
+
     def is_sound_at_rest(self) -> bool:
         """Checks the parts once the worker has left.
 
@@ -255,17 +266,22 @@ class Synced(OuterState):
         return rows.numpy(), float(scales(rows).double().norm())
 
     def set_aside(self, offers: Sequence[Offer[torch.Tensor]]) -> bool:
-        """Makes the load that follows a missed sync of every part, if the parts are sound.
+        """Makes the load that follows a missed sync of every part, if the model is sound.
 
-        Each offer gets the shift that it would have had from a sync that moves nothing.
+        Each offer gets the shift that it would have had from a sync that moves nothing. A damaged
+        part starts again, since its work could only be measured from the weights that are lost.
         """
         parts = range(len(self.names))
         with self.lock:
-            if self.is_untrained or self.seals.damaged or not all(map(self.check, parts)):
+            if self.is_untrained or self.is_model_damaged:
+                return False
+            lost = {part for part in parts if not self.check(part)}
+            if lost & self.copied or len(lost) == len(parts) or self.seals.is_exposed_damaged:
                 return False
             self._offers = {}
             for offer in offers:
-                offer.shift = self._undoing(offer)
+                offer.shift = None if self.part(offer.sync) in lost else self._undoing(offer)
+            self.missed |= dict.fromkeys(lost)
             self.missed |= {part: self._on_host(part) for part in parts if part not in self.missed}
             devices.finish(self._devices)
         return True
