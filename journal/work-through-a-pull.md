@@ -22,7 +22,7 @@ the worker may never hear of the step that had its last offers. If they counted,
 Before the first load of a repair, `Synced.set_aside` checks every part and copies its weights into `missed`. For each offer of the last step it works out the shift that a sync with no move
 would give, which takes that offer out of the live weights. `Outbox.reloaded` then reads the record. An offer that has counted gets that shift, and any other becomes unsent work again.
 
-Work is kept only if nothing speaks against it. A damaged part, a mismatch since the last step, a held offer, or a trainer that has gone on during the repair makes the worker start again as before.
+Work is kept only if nothing speaks against it. Damage [that may have reached the model](bugs/repair-drops-all-unsent-work.md), a mismatch since the last step, a held offer, or a trainer that has gone on during the repair makes the worker start again as before.
 
 `outer/counted.py` keeps 4,096 names, since a fleet's instances have ever new ones. It forgets the older half at once, and takes a forgotten name to have counted up to the latest of their syncs.
 So a wrong guess drops an offer, and never repeats one. A run with a sampler keeps no record.

@@ -10,6 +10,6 @@ Subject: Training. Rank 1. Fixed.
 
 **Cost.** Nothing tells a killed worker from a paused one. So without a sampler, a death in the drain makes the handover take all of `--drain`.
 
-**What is left.** A worker that was dropped before the handover was asked for, or that stays away for all of `--drain`, counts as [dead](death-without-a-sampler-loses-work.md).
+**What is left.** A worker that was dropped before the handover was asked for, or that stays away for all of `--drain`, [still loses its steps](absent-workers-steps-miss-a-handover.md).
 
 **Tests.** `tests/torch/test_drain.py`, and `tests/outer/test_books.py::test_a_drain_gives_up_on_an_absent_worker_only_if_its_batches_are_dealt_again`

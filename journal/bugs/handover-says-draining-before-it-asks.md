@@ -8,6 +8,6 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** The line was printed before the command had opened its questions about the saved copies.
 
-**Fix.** It is printed once the request has been sent. A worker that is dropped before then still counts as [dead](death-without-a-sampler-loses-work.md).
+**Fix.** It is printed once the request has been sent. A worker that is dropped before then [still loses its steps](absent-workers-steps-miss-a-handover.md).
 
 **Test.** `tests/cli/test_carried_runs.py::test_a_command_that_is_stopped_before_it_has_asked_promises_no_handover`

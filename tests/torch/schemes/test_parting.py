@@ -5,30 +5,13 @@ import threading
 import pytest
 import torch
 
-from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from tests.torch.schemes.dilocos import groups_weight
 from tests.torch.schemes.streaming import PATIENCE_S
+from tests.torch.schemes.unsent import ROUND, build, step
 from tests.torch.support import together
 
-ROUND, STEPS = 40, 3
+STEPS = 3
 each_scheme = pytest.mark.parametrize("scheme", ["diloco", "streaming"])
-
-
-def build(scheme):
-    """Each worker trains its own row, which is a whole block in each of 20 parts."""
-    model = torch.nn.Module()
-    model.weight = torch.nn.Parameter(torch.zeros(20, 2, 64))
-    optimizer = torch.optim.SGD(model.parameters(), 1.0)
-    if scheme == "diloco":
-        outer = lambda params: torch.optim.SGD(params, 1.0)  # noqa: E731
-        return model, DiLoCo(model, optimizer, inner_steps=ROUND, outer=outer)
-    options = {"parts": 20, "outer_momentum": 0, "precision": torch.float32}
-    return model, StreamingDiLoCo(model, optimizer, inner_steps=ROUND, **options)
-
-
-def step(model, row, worker):
-    (-model.weight[:, row].sum()).backward()
-    return worker.commit()
 
 
 def leavers_row(configs, scheme, before_leaving):

@@ -1,0 +1,54 @@
+"""Without a sampler, steps that a sound worker still has, and that never reach the group."""
+
+import pytest
+
+from tests.outer.lockstep import Lockstep
+from tests.torch.conftest import configs as configs
+from tests.torch.conftest import one_thread as one_thread
+from tests.torch.schemes.unsent import ROUND, build, step
+
+
+def known(entry):
+    return pytest.mark.xfail(reason=f"journal/bugs/{entry}", strict=False, raises=AssertionError)
+
+
+@known("absent-workers-steps-miss-a-handover.md")
+def test_the_steps_of_a_worker_that_is_away_for_a_whole_drain_reach_the_next_run():
+    group = Lockstep(None, "abc")
+    for _ in range(8):
+        group.sync()
+    trained, group.drains = group.players["c"].trained, group.step
+    for _ in range(12):
+        group.sync(paused="c", absent="c")
+    group.start_again(None, "abc")
+    for _ in range(12):
+        group.sync()
+    assert not trained & ~group.in_every_weight()
+
+
+@known("some-leavers-keep-their-steps.md")
+def test_a_leavers_steps_count_although_the_others_pause_for_longer_than_it_waits(configs):
+    (stayer, founder), (leaver, replica) = build("streaming"), build("streaming")
+    with founder.found(configs[0]) as first:
+        step(stayer, 0, first)
+        with replica.join(configs[1]) as second:
+            step(leaver, 1, second)
+        for _ in range(2 * ROUND):
+            step(stayer, 0, first)
+    assert founder.synced()["weight"][:, 1].min() > 0.1
+
+
+@known("repair-drops-some-unsent-work.md")
+def test_a_repair_keeps_the_damaged_parts_steps(configs):
+    (_, founder), (model, replica) = (build("streaming", 4, 1 << 15) for _ in "ab")
+    with founder.found(configs[0]), replica.join(configs[1]) as worker:
+        while worker.name not in step(model, 1, worker, 0.0).contributors:
+            pass
+        commits = [step(model, 1, worker) for _ in range(ROUND)]
+        with replica._synced.lock:
+            replica._synced.arrays[(replica._synced.syncs + 1) % 4][0, 7] += 1
+        while not any(each.reloaded for each in commits):
+            commits.append(step(model, 1, worker))
+        for _ in range(3 * ROUND):
+            step(model, 1, worker, 0.0)
+        assert replica.synced()["weight"][:, 1].min() > len(commits) - 1
