@@ -1,13 +1,15 @@
-# Each sync costs the trainer time for every part
+# Each sync cost the trainer time for every part
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 4. Fixed.
 
 **Found by** an independent test, by a model.
 
 **How it showed.** A step of one model took 23 core-ms with 100 parts, 92 with 1,000 and 360 with 10,000, although its sync got smaller.
 
-**Cause.** `Memory.plain` lists every part's median as plain values, which the state encodes one by one, several times in each sync.
+**Cause.** Each sync ran Python for every part: to encode its median, to screen the offers, to add the step to its unsent work, and to look at its tensor.
 
-**Remedy, not built.** Packing them, as the standings are, gave 32 ms for 92. It changes the state's bytes, so it needs a step in upgrades.
+**Fix.** [Each of those is now done once, or by one native call](../cost-of-parts.md). The stored bytes are the same as before.
 
-**Test.** `tests/known/test_pacing.py::test_the_plain_values_that_a_sync_encodes_do_not_grow_with_the_parts`.
+**Cost.** About 200 bytes of memory for each part.
+
+**Tests.** `tests/outer/test_many_parts.py`.

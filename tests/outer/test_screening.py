@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from swarmfill.outer.judging import judge
+from swarmfill.outer.medians import Medians
 from swarmfill.outer.screening import Claim, History, Memory, Offered, Standing, ceiling
 from tests.outer.screened import PARTS, Group
 
@@ -75,7 +76,7 @@ def test_the_first_sync_waits_for_a_majority_and_later_ones_do_not():
     claims = {"a": Claim(offer, True, offer), "b": Claim(coming=True)}
     assert judge(Memory.of(PARTS), 0, claims).put_off
     assert not judge(Memory.of(PARTS), 0, {**claims, "b": Claim()}).put_off
-    assert not judge(Memory.of(PARTS)._replace(medians=(offer,) * PARTS), 0, claims).put_off
+    assert not judge(Memory.of(PARTS)._replace(medians=Medians([offer] * PARTS)), 0, claims).put_off
 
 
 def test_wild_workers_gain_no_majority_by_reaching_the_first_sync_early():

@@ -9,7 +9,7 @@ A commit is `trained` or `sat_out`, then `count` and `send`, a wait for any sync
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from typing import Generic, NamedTuple, Protocol
 
@@ -23,6 +23,7 @@ from swarmfill.outer.offers import Copy, Staged, T, Work
 from swarmfill.outer.outbox import News, Outbox
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.state import OuterState
+from swarmfill.outer.unsent import Unsent
 
 _ABSENT_S = 5.0
 """How long a drain waits for a member that misses the sums, in a run with a sampler."""
@@ -52,7 +53,7 @@ class Link(Protocol[T]):
     def outbox(self) -> AbstractContextManager[Outbox[T]]:
         """The group may have taken any number of steps between two such blocks."""
 
-    def wanted(self, position: int, collected: int, unsent: Sequence[Work]) -> list[int]:
+    def wanted(self, position: int, collected: int, unsent: Unsent) -> list[int]:
         """Which of `Outbox.open_syncs` to stage now. Any choice is safe."""
 
 
@@ -92,8 +93,7 @@ class Books(Generic[T]):
         self._idle_steps = 0
         """How many of the commits in `position` came while nobody trained. They are no steps."""
         self._syncs = self._commits = 0
-        self.unsent = [Work()] * schedule.parts
-        """By part, the steps that are in the model and in no copy."""
+        self.unsent = Unsent(schedule.parts)
         self.headers: Mapping[str, Header] = {}
         """Those of the last sync."""
         self._has_heard_all = self.finished = False
@@ -104,7 +104,7 @@ class Books(Generic[T]):
 
     @property
     def has_unsent(self) -> bool:
-        return any(work.steps for work in self.unsent)
+        return bool(self.unsent)
 
     @property
     def group_is_idle(self) -> bool:
@@ -120,9 +120,7 @@ class Books(Generic[T]):
         if work:
             tokens = work.weight * (self._borrower.worth(batch) if batch else 1.0)
             work = work._replace(excuse=self._excuses.of_step(batch, norm, rate), tokens=tokens)
-            carried = batch.mask if batch else 0
-            for part, before in enumerate(self.unsent):
-                self.unsent[part] = before if carried >> part & 1 else before.plus(work)
+            self.unsent.add(work, carried=batch.mask if batch else 0)
         self.step += 1
 
     def sat_out(self) -> tuple[Header, bool]:
@@ -183,7 +181,7 @@ class Books(Generic[T]):
             self._take_syncs(news)
             self._model.take_load(True)
         elif self._model.take_load(False):
-            self.unsent = [Work()] * schedule.parts
+            self.unsent = Unsent(schedule.parts)
         else:
             self._take_syncs(news)
         if news.last:
@@ -257,7 +255,7 @@ class Books(Generic[T]):
         with self._link.outbox() as outbox:
             outbox.cancel(self._report())
         self._model.restart()
-        self.unsent = [Work()] * self._schedule.parts
+        self.unsent = Unsent(self._schedule.parts)
 
     def _follow_group(self, draining: bool) -> None:
         """Skips the steps that the others have trained meanwhile, and never more than those."""

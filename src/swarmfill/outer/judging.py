@@ -237,14 +237,14 @@ class _Hearing:
 
     def _next_memory(self) -> Memory:
         memory, part, ends_round = self._memory, self._part, self._part == self._parts - 1
-        medians, peak, crowd = list(memory.medians), memory.peak, memory.crowd
+        medians, peak, crowd = memory.medians, memory.peak, memory.crowd
         if self.sound:
-            medians[part] = statistics.median_low(self.sound.values())
+            medians = medians.with_part(part, statistics.median_low(self.sound.values()))
             peak = peak.after(medians[part], [self._claims[name] for name in self.sound])
             if crowd or len(self._voters) > 1:  # Those that have left count half after a round.
                 crowd = max(len(self._voters), crowd // 2 if ends_round else crowd, 2)
-        earlier = (*memory.earlier[-1:], max(medians)) if ends_round else memory.earlier
-        return Memory(tuple(medians), self._standings, earlier, peak, crowd, memory.recipe)
+        earlier = (*memory.earlier[-1:], medians.largest) if ends_round else memory.earlier
+        return Memory(medians, self._standings, earlier, peak, crowd, memory.recipe)
 
 
 def _steady(
@@ -270,7 +270,7 @@ def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
 
     It waits for a majority, and for everybody if the first ones disagree.
     """
-    if any(each.size for each in memory.medians):
+    if memory.medians.largest.size:
         return False
     known = [claim.largest.size for claim in voters.values() if claim.largest.size]
     coming = sum(claim.coming and not claim.largest.size for claim in voters.values())

@@ -7,6 +7,7 @@ together with its lease, so that its batch is dealt again.
 from __future__ import annotations
 
 import math
+import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, NamedTuple
@@ -21,6 +22,7 @@ from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import History
 from swarmfill.outer.state import OuterState
+from swarmfill.outer.unsent import Unsent
 
 
 @dataclass
@@ -70,7 +72,7 @@ class Outbox(Generic[T]):
         """The trainer's, in the schedule."""
         self.batch: Span | None = None
         """The one that its present step began with. The header moves on sooner."""
-        self._unstaged = [Work()] * schedule.parts
+        self._unstaged = Unsent(schedule.parts)
         self._dropped: Collection[int] = ()
         self.lease: Lease | None = None
         """None without a sampler, and `Lease()` while this worker waits for one."""
@@ -125,9 +127,9 @@ class Outbox(Generic[T]):
             self.header = self.header._replace(pending=True)
         return news
 
-    def tell(self, header: Header, resting: bool, unstaged: Sequence[Work]) -> None:
+    def tell(self, header: Header, resting: bool, unstaged: Unsent) -> None:
         """Comes before `stage`, so that no offer holds a batch that has yet to be reported."""
-        self.header, self.resting, self._unstaged = header, resting, list(unstaged)
+        self.header, self.resting, self._unstaged = header, resting, unstaged.copy()
 
     def resume(self, position: int) -> None:
         """The trainer begins its next step."""
@@ -135,12 +137,12 @@ class Outbox(Generic[T]):
         serial = self.header.report.reached if self.is_leased else lease.first
         self.position, self.batch = position, lease.batch(serial)
 
-    def open_syncs(self, collected: int) -> list[int]:
-        """Those for which a trainer that has `collected` so many may stage a copy, in order.
+    def open_syncs(self, collected: int, end: int = sys.maxsize) -> list[int]:
+        """Those before `end` for which a trainer that has `collected` so many may stage a copy.
 
         A copy that lacks its part's last shift would offer that shift's steps again.
         """
-        coming = range(self.news.syncs, collected + self._schedule.parts)
+        coming = range(self.news.syncs, min(end, collected + self._schedule.parts))
         return [sync for sync in coming if sync not in self.staged]
 
     def stage(self, sync: int, staged: Staged[T]) -> bool:

@@ -6,6 +6,7 @@ It needs no model: all that `apply` reads is in the update or in the state that 
 from __future__ import annotations
 
 import functools
+import itertools
 import logging
 import math
 import threading
@@ -152,9 +153,8 @@ class OuterState:
         return outcome._replace(finished=finished, has_all=has_all)
 
     def state_dict(self) -> dict[str, Any]:
-        padding = [
-            [part, each.start, each.stop] for part, own in enumerate(self.padding) for each in own
-        ]
+        padded = itertools.compress(itertools.count(), self.padding)
+        padding = [[part, each.start, each.stop] for part in padded for each in self.padding[part]]
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
         own["trained_to"], own["tokens"] = self.trained_to, self.tokens

@@ -23,7 +23,7 @@ class Yardstick(NamedTuple):
 
     @classmethod
     def of(cls, memory: Memory, part: int, voters: Mapping[str, Claim]) -> Yardstick:
-        stand_in, claims = max(memory.medians), voters.values()
+        stand_in, claims = memory.medians.largest, voters.values()
         return cls(
             lenient_median(memory, voters),
             _in_proportion([claim.offer or memory.medians[part] for claim in claims]),
@@ -71,7 +71,7 @@ def lenient_median(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int
     given power of their ratio. The last round's largest median stands in for one that has no offer,
     or that is not trusted, as it may be warming up.
     """
-    stand_in = max(memory.medians)
+    stand_in = memory.medians.largest
     votes = [claim.largest for claim in voters.values()]
     doubted = [
         at

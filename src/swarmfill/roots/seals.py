@@ -55,7 +55,8 @@ class Seals:
         own: Collection[str] | None = None,
         own_values: Callable[[], bytes] = bytes,
     ) -> None:
-        self.fused, self._own, self._own_values = fused, own, own_values
+        self.fused, self._own_values = fused, own_values
+        self._own = None if own is None else frozenset(own)
         self._sealed_values: bytes | None = None
         self.is_lent = False
         self.goes_unchecked: Callable[[int], bool] = lambda _: False

@@ -33,6 +33,27 @@ Rebuild = Callable[[Any], Any]
 """The inverse of a `Reduce`."""
 
 
+class Listed(list[Any]):
+    """A long list of plain values, few of which change between two encodings. Never write to it.
+
+    It has the bytes of an ordinary list, and encodes each item only once.
+    """
+
+    encoded: list[msgspec.Raw]
+
+    @classmethod
+    def of(cls, items: list[Any]) -> Listed:
+        made = cls(items)
+        made.encoded = [msgspec.Raw(encode(each)) for each in items]
+        return made
+
+    def with_item(self, at: int, item: Any) -> Listed:
+        made = Listed(self)
+        made.encoded = self.encoded.copy()
+        made[at], made.encoded[at] = item, msgspec.Raw(encode(item))
+        return made
+
+
 def child_path(path: str, key: object) -> str:
     return f"{path}.{key}" if path else str(key)
 
@@ -58,6 +79,8 @@ def _tag(value: Any, reduce: Reduce | None, path: str, depth: int) -> tuple[str,
     kind, name = type(value), type(value).__name__
     if kind is str:
         return (name, value) if is_utf8(value) else (_RAW_STR, value.encode(*_RAW_TEXT))
+    if kind is Listed:
+        return "list", value.encoded
     if kind not in _KNOWN:
         plain = reduce(value, path) if reduce else NotImplemented
         if plain is NotImplemented:

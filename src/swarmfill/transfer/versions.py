@@ -29,14 +29,16 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return min(self.steps[part_group], step) if known else step
 
     def every(self, layout: bytes, count: int, step: int) -> tuple[int, ...]:
+        if (layout, count) == (self.layout, len(self.steps)) and max(self.steps, default=0) <= step:
+            return self.steps
         return tuple(self.of(layout, part_group, step) for part_group in range(count))
 
     def after(self, step: int, touched: Collection[int] | None) -> Versions:
         """The versions after the update to `step` has written `touched`. None stands for all."""
-        pairs = enumerate(self.steps)
-        steps = (
-            step if touched is None or part_group in touched else old for part_group, old in pairs
-        )
+        steps = list(self.steps)
+        for part_group in range(len(steps)) if touched is None else touched:
+            if part_group < len(steps):
+                steps[part_group] = step
         return Versions(self.layout, tuple(steps))
 
 

@@ -14,6 +14,7 @@ from swarmfill.state.layout import Tensor
 from swarmfill.state.placement import Place, Places
 from swarmfill.torch.memory import HostViews
 from swarmfill.torch.state import places
+from swarmfill.torch.state.stream import buffers_of
 from swarmfill.torch.state.tensors import Flat, spec_of
 
 _SMALL_BYTES = 256 << 10
@@ -32,16 +33,17 @@ _LOOKS: tuple[Callable[[torch.Tensor], Any], ...] = (
 
 
 class LayoutMemo:
-    """It refers to no tensor, so it keeps none alive."""
+    """It refers to no tensor, so it keeps none alive. The `steady` ones never change their form."""
 
-    def __init__(self, fixed: tuple[str, ...]) -> None:
-        self._fixed = fixed
+    def __init__(self, fixed: tuple[str, ...], steady: slice) -> None:
+        self._fixed, self._steady = fixed, steady
         self._last: tuple[Any, list[list[Any]], tuple[Tensor, ...], Places] = None, [], (), {}
 
     @collector.paused()
     def survey(self, flat: Flat) -> dict[str, Place]:
         """Sets `flat.specs`, to the very same tuple as before if they are equal."""
         tensors = list(flat.tensors.values())
+        del tensors[self._steady]
         key = list(flat.tensors), flat.usual_strides
         last_key, looks, specs, found = self._last
         if key != last_key or not _look_like(tensors, looks):
@@ -60,9 +62,20 @@ class ViewMemo:
     For that reason they are kept only for many small tensors, and only while they are in use.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, steady: slice) -> None:
         self._last: tuple[HostViews, list[int]] | None = None
         self._idle = 0
+        self._steady, self._steady_views = steady, HostViews([])
+
+    def buffers(self, tensors: Sequence[torch.Tensor]) -> Sequence[memoryview]:
+        """The `steady` tensors last as long as the state, so their views are always kept."""
+        others, steady, kept = list(tensors), tensors[self._steady], self._steady_views
+        if not (steady and steady[0].is_cpu):
+            return buffers_of(others, self.views)
+        if kept.starts != list(map(torch.Tensor.data_ptr, steady)):
+            kept = self._steady_views = HostViews(steady)
+        del others[self._steady]
+        return buffers_of(others, self.views, kept.buffers, self._steady.start)
 
     @collector.paused()
     def views(self, tensors: Sequence[torch.Tensor]) -> HostViews:

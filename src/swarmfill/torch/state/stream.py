@@ -20,6 +20,22 @@ Views = Callable[[Sequence[torch.Tensor]], HostViews]
 _NOTHING = torch.empty(0, device="cpu")
 
 
+def buffers_of(
+    tensors: Sequence[torch.Tensor],
+    views: Views = HostViews,
+    inserted: Sequence[memoryview] = (),
+    inserted_at: int = 0,
+) -> Sequence[memoryview]:
+    """One for each tensor, with the `inserted` ones before that of `tensors[inserted_at]`."""
+    apart = {at: held(t) for at, t in enumerate(tensors) if not (t.is_cpu and is_dense(t))}
+    if apart:
+        tensors = [_NOTHING if at in apart else tensor for at, tensor in enumerate(tensors)]
+    own = views(tensors).buffers
+    own = [*own[:inserted_at], *inserted, *own[inserted_at:]]
+    apart = {at + len(inserted) * (at >= inserted_at): each for at, each in apart.items()}
+    return with_copies(own, apart, lambda at: HostViews([on_host(apart[at])]).buffers[0])
+
+
 class TensorCapture:
     """Does its work when first asked, since most steps are never sent or hashed.
 
@@ -34,8 +50,8 @@ class TensorCapture:
     ) -> None:
         self._flatten, self._seeded = flatten, seeded
         self._marks = {device: device.mark() for device in used}
-        self.views: Views = HostViews
-        """Its owner may put a way here that reuses those of earlier steps."""
+        self.buffers_of: Callable[[Sequence[torch.Tensor]], Sequence[memoryview]] = buffers_of
+        """Its owner may put a way here that reuses the views of earlier steps."""
         self.swapped: Callable[[], bool] = bool
         """And one that tells when the tensors hold other values for a while."""
         self.watch: Callable[[], Callable[[], bool]] = lambda: bool
@@ -49,12 +65,7 @@ class TensorCapture:
         return self._work()[0]
 
     def buffers(self) -> Sequence[memoryview]:
-        tensors = self.tensors()
-        apart = {at: held(t) for at, t in enumerate(tensors) if not (t.is_cpu and is_dense(t))}
-        if apart:
-            tensors = [_NOTHING if at in apart else tensor for at, tensor in enumerate(tensors)]
-        own = self.views(tensors).buffers
-        return with_copies(own, apart, lambda at: HostViews([on_host(apart[at])]).buffers[0])
+        return self.buffers_of(self.tensors())
 
     def store(self) -> TensorStore | None:
         on_device = self._marks and devices.among(self.tensors())

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 from collections import defaultdict
@@ -94,8 +95,11 @@ class Flat:
         """Of tensors that a joiner would not allocate in C order, if it were told nothing."""
         self.arrays: dict[str, arrays.Array] = {}
         """The numpy arrays among the values, numbered."""
-        self._names = dict(zip(map(id, self.tensors.values()), self.tensors, strict=True))
         self._further = reduce
+
+    @functools.cached_property
+    def _names(self) -> dict[int, str]:
+        return dict(zip(map(id, self.tensors.values()), self.tensors, strict=True))
 
     def add(self, path: str, tensor: torch.Tensor) -> bool:
         """False if it already has another name. A tensor that appears twice is sent once."""

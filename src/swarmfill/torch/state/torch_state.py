@@ -48,7 +48,8 @@ class TorchState:
     one donor. `masters` are replicated in the place of the parameters of the same names. `settings`
     are values that every worker must have been started with. A restore may change them, but not the
     `fixed_settings`. `digests` are hashes of values outside the state, which a restore may change
-    only if it is told to.
+    only if it is told to. `own` are further dense tensors, all on one device, which no program can
+    reach and whose form never changes. So a step need not look at each.
 
     `after_values` runs as soon as a load has replaced the plain values, and `after_load` once every
     tensor has been replaced too. `after_restore` comes between them, with the checkpoint's step and
@@ -68,6 +69,7 @@ class TorchState:
         *,
         seeded: Mapping[str, Stateful] | None = None,
         masters: Mapping[str, torch.Tensor] | None = None,
+        own: Mapping[str, torch.Tensor] | None = None,
         settings: Mapping[str, Any] | None = None,
         fixed_settings: Mapping[str, Any] | None = None,
         digests: Mapping[str, str] | None = None,
@@ -80,7 +82,7 @@ class TorchState:
         if reserved := {"model", OWN, buffers.NAME} & objects.keys():
             raise ConfigError(f"the name {min(reserved)!r} is taken; choose another")
         self._weights = model if isinstance(model, Weights) else Weights(model)
-        self.tensors = {**self._weights.replicated, **(masters or {})}
+        self.tensors = {**self._weights.replicated, **(own or {}), **(masters or {})}
         """The replicated tensors that stand outside every state dict."""
         self.constants: Collection[str] = ()
         """Those that no `apply` writes, if a trainer can reach them during one."""
@@ -141,7 +143,9 @@ class TorchState:
         self._probe = Probe(optimizers, scheduled) if probe else None
         self._record = self._probe.record if self._probe else None
         self._last: TensorCapture | None = None
-        self._layout, self._views = LayoutMemo(self._fixed), ViewMemo()
+        first_own = len(self._weights.replicated)
+        steady = slice(first_own, first_own + len(own or {}))
+        self._layout, self._views = LayoutMemo(self._fixed, steady), ViewMemo(steady)
         flat, _ = self.survey()  # Refuses an unsupported value now, and not in the first join.
         self._chosen = Settings(objects, self.tensors)
         self._began = self._chosen.packed
@@ -165,7 +169,7 @@ class TorchState:
 
         self._views.captured()
         self._last = TensorCapture(lambda: read()[0], pack, self._devices)
-        self._last.views = self._views.views
+        self._last.buffers_of = self._views.buffers
         self._last.attached = lambda: self.attached
         if seals := self.seals:  # They outlast a step, as a swap may.
             self._last.swapped = seals.is_altered
@@ -418,7 +422,7 @@ class TorchState:
         return flatten
 
     def _trained_flags(self) -> bytes:
-        return bytes([tensor.requires_grad for tensor in self.tensors.values()])
+        return bytes(map(operator.attrgetter("requires_grad"), self.tensors.values()))
 
     def _take_flags(self, flags: bytes) -> None:
         for tensor, trained in zip(self.tensors.values(), flags, strict=True):

@@ -189,7 +189,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state = LocalState(
             frozen,
             {"outer": self._synced, **samplers},
-            masters=self._synced.tensors,
+            own=self._synced.tensors,
             settings={"bits": rule.quantizer.bits, **self._named, **settings},
             fixed_settings={
                 **trained_settings(params),

@@ -9,7 +9,7 @@ import contextlib
 import functools
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 
 import torch
 
@@ -18,11 +18,12 @@ from swarmfill.group.events import Deposit
 from swarmfill.outer import notes
 from swarmfill.outer.consignor import Consignor
 from swarmfill.outer.header import Header
-from swarmfill.outer.offers import Offers, Work
+from swarmfill.outer.offers import Offers
 from swarmfill.outer.outbox import Outbox
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
+from swarmfill.outer.unsent import Unsent
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.schemes.local.sync_thread import FLUSH_S, SyncThread
 from swarmfill.torch.schemes.streaming.depositor import Depositor
@@ -88,7 +89,7 @@ class StreamingSyncThread(SyncThread):
             return True
         return False
 
-    def wanted(self, step: int, collected: int, work: Sequence[Work]) -> list[int]:
+    def wanted(self, step: int, collected: int, work: Unsent) -> list[int]:
         """The syncs to `stage` at this step, by a trainer that has `collected` so many.
 
         If its next step will span too many, the parts with the most unsent `work` go first.
@@ -96,8 +97,7 @@ class StreamingSyncThread(SyncThread):
         with self._changed:
             schedule, pace, coming = self._schedule, self._pace, self._box.news.syncs
             if self._leaving:
-                end = coming + max(_MAX_AHEAD, 2 * pace.syncs)
-                return [sync for sync in self._box.open_syncs(collected) if sync < end]
+                return self._box.open_syncs(collected, coming + max(_MAX_AHEAD, 2 * pace.syncs))
             if (uplink := self._consignor.uplink).is_thin:
                 allowed, now = self._box.open_syncs(collected), time.monotonic()
                 return uplink.choose(allowed, lambda part: work[part].steps, step, pace.step_s, now)
@@ -110,11 +110,10 @@ class StreamingSyncThread(SyncThread):
             furthest = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
             # Only another worker can bring a sync about before this one has reached it.
             end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
-            end, allowed = min(end, collected + schedule.parts), self._box.open_syncs(collected)
-            syncs = [sync for sync in allowed if sync < end]
+            end = min(end, collected + schedule.parts)
             if spanned <= most or self.share[1] == 1:
-                return syncs
-            choice = [sync for sync in allowed if sync < max(end, coming + spanned)]
+                return self._box.open_syncs(collected, end)
+            choice = self._box.open_syncs(collected, max(end, coming + spanned))
             choice.sort(key=lambda sync: -work[schedule.part(sync)].steps)
             return sorted(choice[: max(end - coming - len(self._box.staged), 0)])
 
