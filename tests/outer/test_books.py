@@ -53,7 +53,7 @@ FAULTS = {
     "a copy lacks its last shift": (Outbox.open_syncs, "collected +", "1 + collected +"),
     "a late copy's work is forgotten": (Outbox._pass_on, "elif staged:", "elif False:"),
     "a lost lease's steps are kept": (Books.merge, "borrower.has_begun", "False"),
-    "a part is taken to have a batch": (Books.trained, "carried >> part & 1", "carried"),
+    "a part is taken to have a batch": (Books.trained, "batch.mask if", "-bool(batch.mask) if"),
     "a step skips too far": (Books._follow_group, "_idle_steps, last)", "_idle_steps, 1 << 30)"),
     "a drain waits for no work": (Books.is_drained, "each.pending or ", ""),
     "a batch reaches a part twice": (parts.reached, "if mask >> part & 1", "if False"),
@@ -67,7 +67,8 @@ def test_the_stories_catch_a_planted_fault(fault, monkeypatch):
     function, old, new = FAULTS[fault]
     source, found = textwrap.dedent(inspect.getsource(function)), {}
     assert source.count(old) == 1
-    exec("from __future__ import annotations\n" + source.replace(old, new), {}, found)
+    planted = "from __future__ import annotations\n" + source.replace(old, new)
+    exec(planted, {**function.__globals__}, found)
     monkeypatch.setattr(function, "__code__", found[function.__name__].__code__)
     with pytest.raises(AssertionError, match=r"twice|takes back|is lost|lost work|step|never ends"):
         for seed in range(100):
