@@ -80,12 +80,3 @@ def test_the_plain_values_that_a_sync_encodes_do_not_grow_with_the_parts():
         return sum(map(count, values)) if isinstance(value, dict | list) else 1
 
     assert count(Memory.of(1000).plain()) <= 1.5 * count(Memory.of(100).plain())
-
-
-@known("cut-beside-a-narrow-voter-stops-the-run.md")
-def test_steps_end_although_the_link_between_two_sides_of_a_cut_is_too_narrow():
-    hosts = [Host(f"w{n}", at, gbps=1 if at == "c" else 10) for n, at in enumerate("aabbc")]
-    with streaming(hosts, 280_000_000, 11, 0) as world:
-        world.timeline.run(10)
-        world.cut(["w0", "w1"], ["w2", "w3"])
-        assert syncs_in(world, 30)

@@ -51,7 +51,7 @@ def test_one_slow_link_is_named_and_does_not_set_the_pace(name, gbps, job, caplo
     since = len(world.checker.step_times) - 1
     world.timeline.run(60)
     assert statistics.mean(gaps_s(world, since)) < 1.02 * usual_s
-    assert named(world) == (name,) and view(world).proposer != name
+    assert named(world) == (name,) and name not in view(world).voters
     assert f"The link of {name} is too slow" in caplog.text
     assert contributors(world, view(world).step) == {*world.workers} - {name}
 

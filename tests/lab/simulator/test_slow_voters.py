@@ -2,10 +2,11 @@
 
 import pytest
 
-from benchmarks.group import fault_table
+from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.leader import voters
 from swarmfill.group.leader.eviction import Inquiry
+from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.log.records import Member
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
@@ -79,6 +80,19 @@ def test_two_of_five_that_get_no_updates_lose_their_seats_so_that_another_may_di
             assert {*view(world).voters}.isdisjoint(deaf)
 
     assert_needs_its_rule(story, voters, "spared", lambda *_: set())
+
+
+def test_a_cut_does_not_make_the_steps_wait_for_a_voter_whose_link_is_too_narrow():
+    def story():
+        hosts = [Host(f"w{n}", at, gbps=1 if at == "c" else 10) for n, at in enumerate("aabbc")]
+        with streaming(hosts, 280_000_000, 11, 0) as world:
+            world.timeline.run(10)
+            world.cut(["w0", "w1"], ["w2", "w3"])
+            step = view(world).step
+            world.timeline.run(fault_pairs.BACK_S)
+            assert view(world).step > step + 5
+
+    assert_needs_its_rule(story, Leader, "_is_overtaken", lambda *_: False)
 
 
 def test_of_those_that_are_behind_one_may_keep_a_seat_and_a_holder_first():

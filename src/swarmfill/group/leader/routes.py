@@ -59,12 +59,17 @@ class Routes:
         if found and not {*ways.muted(found)} <= {*ways.muted()}:
             still = {route: [e for e in edges if e.is_still] for route, edges in routes.items()}
             found = self._mostly(still, owners, 1, least_s)
-            found = found if all(map(context.trusts, ways.muted(found))) else set()
+            # A region that is silent too is cut off or dead, and must not be the one that is kept.
+            ends = (context.view.trees[region] for route in found for region in route)
+            found = found if all(any(map(self._is_heard, names)) for names in ends) else set()
         if not found or self._is_everywhere(routes, owners):
             return ""
         ways.avoid(found)
         self.must_hand_over = ways.is_leader_deaf()
         return f"routes are late: {', '.join(f'{a} to {b}' for a, b in sorted(found))}"
+
+    def _is_heard(self, name: str) -> bool:
+        return name in self._context.view.members and self._context.confirms(name)
 
     def _by_route(self, late: list[LateEdge], sound: set[str]) -> _Routes:
         """An owner that is late within its own region too answers for all its edges."""
