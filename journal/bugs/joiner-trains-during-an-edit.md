@@ -8,6 +8,6 @@ Subject: States. Rank 2. Fixed.
 
 **Cause.** The editor's sync thread is held during the block, so it looked hung.
 
-**Fix.** The editor asks for ten minutes of patience. After that, a streaming edit stays pending through others' updates until one takes it, and an editor that would have to pull stops with a rescue file. Under plain DiLoCo, a longer block [is still open](very-long-edit-ties-with-a-joiner.md).
+**Fix.** The editor asks for ten minutes of patience. After that, a streaming edit stays pending through others' updates until one takes it, and an editor that would have to pull stops with a rescue file. Under plain DiLoCo, a longer block [stops its trainer alone](very-long-edit-ties-with-a-joiner.md).
 
 **Tests.** `tests/torch/test_lasting_edits.py::test_the_group_waits_for_the_only_trainer_while_it_edits` and `test_no_pull_undoes_an_edit_that_has_reached_nobody`

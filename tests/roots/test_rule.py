@@ -51,6 +51,12 @@ def test_so_do_trainers_whose_programs_have_missed_their_turn():
     assert (finding.root, finding.repaired, finding.stopped) == (b"y", ("a", "b"), ())
 
 
+def test_an_editor_that_was_dropped_ties_with_nobody():
+    editor = Claim("a", b"y", True, Lineage(unedited=b"x"))
+    finding = weigh(STEP, [editor, computed("b", b"x", proven=False, matched=STEP)])
+    assert (finding.root, finding.stopped) == (b"x", ())
+
+
 def test_a_state_that_was_computed_from_damage_has_no_vote():
     senior = changed("a", b"", b"y", 0)
     assert weigh(STEP, [senior, computed("b", b"x", proven=False)]).repaired == ("a",)

@@ -3,6 +3,7 @@
 import contextlib
 import sys
 import threading
+import time
 
 import pytest
 import safetensors.torch
@@ -13,6 +14,7 @@ import swarmfill
 from swarmfill import ConfigError, NotReproducible, checkpoint
 from swarmfill.group.events import Behind
 from swarmfill.torch.schemes.local.sync_thread import HUNG_S
+from swarmfill.worker import edits
 from tests.torch.edits import Tuned, each_scheme, frozen_in
 from tests.torch.edits import folder as folder
 from tests.torch.schemes.streaming import wait_for
@@ -35,7 +37,10 @@ def following(spare, config, tuned, worker):
 
 @each_scheme
 @pytest.mark.parametrize("steps", [0, 1])
-def test_the_last_trainer_leaves_once_a_standby_has_its_edit(configs, folder, scheme, steps):
+def test_the_last_trainer_leaves_once_a_standby_has_its_edit(
+    configs, folder, scheme, steps, monkeypatch
+):
+    monkeypatch.setattr(edits, "WAIT_S", 0.0)  # As beside a standby that is slow.
     tuned, spare = Tuned(scheme), Tuned(scheme)
     with tuned.replica.found(configs[0]) as worker, following(spare, configs[1], tuned, worker):
         with worker.editing():
@@ -46,7 +51,60 @@ def test_the_last_trainer_leaves_once_a_standby_has_its_edit(configs, folder, sc
         assert (spare.frozen == 3).all() and worker.step == last and not rescue_files(folder)
 
 
-def test_the_steps_in_which_it_waits_use_up_no_batch(configs):
+@each_scheme
+def test_the_only_trainers_block_returns_once_a_lagging_standby_has_its_edit(configs, scheme):
+    def apply_late(*arguments):
+        del engine._apply
+        time.sleep(1)
+        return engine._apply(*arguments)
+
+    tuned, spare = Tuned(scheme), Tuned(scheme)
+    with (
+        tuned.replica.found(configs[0]) as worker,
+        following(spare, configs[1], tuned, worker) as (standby, _),
+    ):
+        engine = standby._engine
+        engine._apply = apply_late
+        tuned.train(worker, 2)
+        last = worker.step
+        with worker.editing():
+            tuned.frozen.mul_(3)
+        assert (spare.frozen == 3).all() and worker.step == last
+        tuned.train(worker, 4)
+
+
+def test_an_edit_that_outlasts_the_groups_patience_stops_only_its_trainer(configs, folder):
+    def late():
+        with pair[1].replica.join(configs[1]) as worker:
+            while not end.wait(0.02):
+                pair[1].train(worker, 1)
+            pair[1].train(worker, 6)
+
+    pair, go, end = [Tuned("diloco"), Tuned("diloco")], threading.Event(), threading.Event()
+    begin, joiner = pair[1].replica.worker, pair[1].replica
+    joiner.worker = lambda core: go.wait(60) and begin(core)
+    with pair[0].replica.found(configs[0]) as worker, contextlib.ExitStack() as stack:
+        joining, life = in_background(late), worker.core._engine.life
+        stack.callback(end.set)
+        stack.callback(go.set)
+        while life.standing.members < 2:
+            pair[0].train(worker, 1)
+        with pytest.raises(NotReproducible, match="has gone on without this worker"):
+            with worker.editing():
+                worker.core.controls.set_patience(0)  # As after ten minutes.
+                pair[0].frozen.mul_(3)
+                go.set()
+                while not (joiner._sync_thread and joiner._core.step > life.step + 1):
+                    assert not joining.done()
+                    time.sleep(0.05)
+            pair[0].train(worker, 100)
+    joining.result()
+    (file,) = rescue_files(folder)
+    assert (frozen_in(file) == 3).all()
+
+
+def test_the_steps_in_which_it_waits_use_up_no_batch(configs, monkeypatch):
+    monkeypatch.setattr(edits, "WAIT_S", 0.0)
     tuned, spare = (Tuned("replica", sampler=swarmfill.Sampler(100_000, 1)) for _ in range(2))
     with tuned.replica.found(configs[0]) as worker, following(spare, configs[1], tuned, worker):
         with worker.editing():
@@ -58,7 +116,10 @@ def test_the_steps_in_which_it_waits_use_up_no_batch(configs):
         assert [*tuned.replica.sampler.batch(0, 1)] == due
 
 
-def test_a_standby_applies_no_update_that_follows_an_edit_which_it_lacks(configs, tmp_path, folder):
+def test_a_standby_applies_no_update_that_follows_an_edit_which_it_lacks(
+    configs, tmp_path, folder, monkeypatch
+):
+    monkeypatch.setattr(edits, "WAIT_S", 1.0)
     tuned, spare, may_apply = Tuned("streaming"), Tuned("streaming"), threading.Event()
     tell = spare.replica._tell_progress
     spare.replica._tell_progress = lambda *progress: may_apply.wait(60) and tell(*progress)

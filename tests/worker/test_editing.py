@@ -15,6 +15,7 @@ from swarmfill.cli import main
 from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch import whole
+from swarmfill.worker import edits
 from tests.cli.site import eventually
 from tests.ports import free_address
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
@@ -139,8 +140,9 @@ def test_a_flip_beside_a_new_plain_value_is_still_repaired(programs):
 
 
 @pytest.mark.parametrize("lags", [False, True])
-def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags):
+def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags, monkeypatch):
     trainer, spare = programs
+    monkeypatch.setattr(edits, "WAIT_S", 1.0)
     with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
         waiting = in_background(standby.wait)
         while standby.step < 5:
@@ -159,8 +161,11 @@ def test_a_standby_takes_the_only_trainers_declared_edit(programs, lags):
 
 
 @pytest.mark.parametrize("stable", [False, True])
-def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path, folder, stable):
+def test_a_standby_keeps_its_copy_when_the_editor_goes_first(
+    programs, tmp_path, folder, stable, monkeypatch
+):
     trainer, spare = programs
+    monkeypatch.setattr(edits, "WAIT_S", 1.0)
     spare._config = dataclasses.replace(spare._config, stable=stable)
     with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
         waiting = in_background(standby.wait)
@@ -184,6 +189,83 @@ def test_a_standby_keeps_its_copy_when_the_editor_goes_first(programs, tmp_path,
     for path, step, teacher in (kept, edited_at, 1), (rescued, edited_at + 1, 3):
         assert swarmfill.restore(state := Program(None).state, path) == step
         assert (state["teacher"] == teacher).all() and (state["weights"] == 1 + step / 2).all()
+
+
+@pytest.mark.parametrize("stable", [False, True])
+def test_a_standby_takes_over_with_edits_that_no_commit_has_followed(programs, folder, stable):
+    trainer, spare = programs
+    spare._config = dataclasses.replace(spare._config, stable=stable, wanted_size=1)
+    with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
+        waiting = in_background(standby.wait)
+        while standby.step < 5 or standby._engine.life.member != stable:
+            train(worker, worker.step + 1)
+        last, trainer.state["rate"] = worker.step, 2.0
+        for factor in 3, 5:
+            with worker.editing():
+                trainer.state["teacher"] *= factor
+            assert (spare.state["teacher"] == trainer.state["teacher"]).all()
+        assert worker.step == last
+        if not stable:  # Only a member inherits a run.
+            standby.promote()
+            waiting.result()
+        worker.close()
+        train(waiting.result(), last + 3)
+    assert (spare.state["teacher"] == 15).all() and not rescue_files(folder)
+
+
+def test_a_standby_that_hangs_is_waited_for_once_and_never_goes_on_without_the_edit(
+    programs, monkeypatch, caplog
+):
+    trainer, spare = programs
+    spare._config = dataclasses.replace(spare._config, stable=True, wanted_size=1)
+    monkeypatch.setattr(edits, "WAIT_S", 1.0)
+    with trainer.enter() as worker, spare.enter(swarmfill.standby) as standby:
+        waiting = in_background(standby.wait)
+        while standby.step < 5 or not standby._engine.life.member:
+            train(worker, worker.step + 1)
+        eventually(lambda: standby.step == worker.step)
+        with spare.applying:
+            train(worker, worker.step + 1)
+            for factor in 3, 5:
+                with worker.editing():
+                    trainer.state["teacher"] *= factor
+            worker.close()
+        eventually(lambda: standby._engine.life.phase.name == "STANDBY_REPAIRING")
+        assert not waiting.done() and caplog.text.count("No standby has pulled") == 1
+        standby.interrupt()
+        waiting.exception()
+
+
+def test_no_standby_goes_on_without_an_edit_of_two_trainers_that_both_leave(tmp_path):
+    def loop(state, worker):
+        here.wait(60)
+        is_followed.wait(60)
+        with worker.editing():
+            state["teacher"] *= 3
+        both.wait(60)
+
+    def follow():
+        with spare.enter(swarmfill.standby) as standby:
+            standbys.append(standby)
+            standby.wait()
+
+    first, keys = free_address(), throwaway_run(tmp_path / "keys", ["a", "b", "c"])
+    own = {"listen": "127.0.0.1:0", "neighbors": [first], "stable": True, "wanted_size": 1}
+    founder = Program(swarmfill.Config(credentials=keys["a"], listen=first))
+    joiner, spare = (Program(swarmfill.Config(credentials=keys[name], **own)) for name in "bc")
+    both, is_followed, standbys = threading.Barrier(2), threading.Event(), []
+    here = threading.Barrier(3)
+    trainers = in_a_group([founder, joiner], loop)
+    here.wait(60)
+    waiting = in_background(follow)
+    eventually(lambda: standbys and standbys[0]._engine.life.member)
+    is_followed.set()
+    for each in trainers:
+        each.result()
+    life = standbys[0]._engine.life
+    eventually(lambda: waiting.done() or life.phase.name == "STANDBY_REPAIRING")
+    standbys[0].interrupt()
+    assert waiting.exception() or (spare.state["teacher"] == 3).all()
 
 
 def test_a_save_after_an_edit_replaces_one_of_the_same_step(programs, tmp_path):

@@ -18,6 +18,7 @@ from swarmfill.errors import WorkerClosed
 from swarmfill.group import events
 from swarmfill.net.credentials import Credentials
 from swarmfill.updates.gradients import private_memory
+from swarmfill.worker import edits
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.meter import TrainingMeter
@@ -178,14 +179,19 @@ class Controls:
             engine.run(life.begin_edit())
         paused = contextlib.ExitStack()
         paused.enter_context(engine.serving_paused())
-        self._is_editing = True
+        self._is_editing, edit = True, None
         try:
             yield
             if seals and not engine.closed:
-                engine.run(life.end_edit())
+                edit = engine.run(life.end_edit())
         finally:
             self._is_editing = False
             paused.close()  # After an error too, or no rescue file could be written.
+        if edit:
+            edits.spread(engine, edit)
+
+    def awaiting_second_copy(self) -> Iterator[None]:
+        return edits.awaiting_second_copy(self._engine)
 
     @property
     def has_new_edit(self) -> bool:
@@ -194,15 +200,7 @@ class Controls:
 
     @property
     def owes_edit(self) -> bool:
-        """Whether others must pull a declared edit that only this trainer is known to have.
-
-        Until the next step, any other trainer is taken to have made it too.
-        """
-        engine, life = self._engine, self._engine.life
-        if engine.closed or not (life.has_lone_edit and life.standing) or life.rank is None:
-            return False
-        copies, is_unaudited = engine.sidecar.copies(), self.has_new_edit and life.standing.size > 1
-        return bool(copies and copies.idlers) and not is_unaudited
+        return edits.is_owed(self._engine)
 
     def note_unseen_step(self) -> None:
         """The next commit is none of the program's, which may therefore miss an edit."""

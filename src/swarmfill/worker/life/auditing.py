@@ -320,6 +320,7 @@ class Auditing:
         """Checks the state before a declared block, whose seal would hide an earlier change."""
         life = self._life
         life.edits_alone = life.rank is not None and bool(life.standing and life.standing.size == 1)
+        life.has_overdue_edit &= life.has_lone_edit
         life.check.lend()
         yield from self.inspect() if life.check.is_sealed else life.check.hash(fresh=True)
 

@@ -102,6 +102,8 @@ class LifeState:
         """The next update follows on a declared edit, which this state has."""
         self.has_lone_edit = False
         """No audit has found a second copy of its last declared edit."""
+        self.has_overdue_edit = False
+        """It has waited in vain for that, and none has been found since."""
         self.edits_alone = False
         """It was the only trainer when its last declared block began."""
         self.unseen_through = -1

@@ -113,10 +113,6 @@ class PlainSyncThread(SyncThread):
         self.require_running()
         return self._sent or self._end is not None
 
-    @property
-    def can_step_early(self) -> bool:
-        return not self._round.closing
-
     def reach(self, left: int, resting: bool, offer: Callable[[], Offer]) -> End | None:
         """Tells of a step, and waits if it is the round's last. None if the trainer goes on."""
         timetable = self._timetable

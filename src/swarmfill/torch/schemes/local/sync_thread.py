@@ -182,11 +182,6 @@ class SyncThread(ABC):
             self._is_asked = True
             self._wait(lambda: not (self._is_asked or self._is_committing))
 
-    @property
-    def can_step_early(self) -> bool:
-        """Whether `take_step` would cost the trainer none of its work."""
-        return True
-
     def await_repair(self) -> None:
         """Before a commit, since nothing may be prepared for a state that has been given up."""
         with self._changed:

@@ -43,7 +43,7 @@ from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights, reformed
 from swarmfill.updates.results import Commit, Update
-from swarmfill.worker import api
+from swarmfill.worker import api, notice
 from swarmfill.worker.joining.moving import Adopt
 
 S = TypeVar("S", bound=SyncThread)
@@ -310,9 +310,12 @@ class LocalTraining(Scheme, Generic[S]):
             elif not self.team:  # Each rank keeps its own.
                 stack.enter_context(values_kept(model))
             yield
-        if not undo and core.controls.has_new_edit and self._sync_thread.can_step_early:
-            with contextlib.suppress(GaveUp):  # From then on, no copy goes on without the edit.
+        if seals and not undo and core.controls.has_new_edit:  # Only a step shows it in the roots.
+            with contextlib.suppress(GaveUp):
                 self._sync_thread.take_step()
+                for _ in core.controls.awaiting_second_copy():
+                    time.sleep(notice.LOOK_EVERY_S)
+                    self._sync_thread.take_step()
 
     @contextlib.contextmanager
     def _following_edit(self) -> Iterator[None]:
