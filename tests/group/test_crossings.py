@@ -19,7 +19,7 @@ def gauged(rate, needed_rate=RATE, seconds=2):
 
 def test_a_backlog_is_late_only_if_it_moves_more_slowly_than_the_sums_need():
     assert gauged(1.2 * RATE) is None and gauged(0, seconds=0.4) is None
-    assert not gauged(0.8 * RATE).is_still and gauged(0).is_still
+    assert 0.75 < gauged(0.8 * RATE).share < 0.9 and gauged(0).share == 0
     assert gauged(0.8 * RATE).for_s > WINDOW_S and gauged(9 * RATE, needed_rate=0)
 
 
@@ -44,7 +44,8 @@ def tried(rate_at, rtt_s, seconds):
 @pytest.mark.parametrize("share", [0.05, 0.3, 0.8])
 def test_a_slow_route_never_passes_and_its_queue_leaves_room_for_heartbeats(share):
     looks = [*tried(lambda _: share * RATE, 0.08, 30)]
-    assert all(verdict and (now < 1 or not verdict.is_still) for now, verdict, _ in looks)
+    assert all(verdict for _, verdict, _ in looks)
+    assert all(0.8 < verdict.share / share < 1.2 for now, verdict, _ in looks if now > 4)
     assert max(queue_bytes for *_, queue_bytes in looks) < 0.8 * share * RATE
 
 
@@ -52,7 +53,7 @@ def test_a_slow_route_never_passes_and_its_queue_leaves_room_for_heartbeats(shar
 def test_a_route_passes_soon_after_it_has_healed_whenever_that_is(rtt_s):
     for at in range(5, 20):
         looks = [*tried(lambda now, at=at: 9 * RATE * (now > at), rtt_s, at + 20)]
-        assert all(verdict.is_still for now, verdict, _ in looks if now < at)
+        assert all(verdict.share == 0 for now, verdict, _ in looks if now < at)
         assert not any(verdict for now, verdict, _ in looks if now > at + 10)
 
 
@@ -61,4 +62,4 @@ def test_no_fewer_members_account_for_a_routes_edges(seed):
     edges = random.Random(seed).sample([*itertools.product("abcd", "wxyz")], 2 + seed % 8)
     sets = (names for count in range(5) for names in itertools.combinations("abcdwxyz", count))
     least = next(names for names in sets if all({*names} & {*edge} for edge in edges))
-    assert fewest_ends(LateEdge(*edge, 0.0, False) for edge in edges) == len(least)
+    assert fewest_ends(LateEdge(*edge, 0.0, 0.0) for edge in edges) == len(least)

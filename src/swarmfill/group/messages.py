@@ -263,7 +263,8 @@ class LateEdge(msgspec.Struct, frozen=True, array_like=True):
     sender: Text
     receiver: Text
     for_s: Seconds
-    is_still: bool
+    share: Annotated[float, msgspec.Meta(ge=0, le=1)]
+    """Of what they need, how much it carries."""
 
 
 class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):

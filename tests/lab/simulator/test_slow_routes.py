@@ -54,6 +54,16 @@ def test_so_it_is_between_lone_members_and_if_it_is_nearly_fast_enough(regions, 
     a_slow_route_costs_nothing(regions, route, share)
 
 
+@pytest.mark.parametrize(("regions", "is_muted"), [("aaaaaaabbb", True), ("aaabbb", False)])
+def test_with_no_way_round_a_slow_route_only_a_small_region_gives_way(regions, is_muted):
+    with run(regions, overlap=33) as world:
+        world.timeline.run(5)
+        fault_pairs.slow_route(world, "ab", 0.3)
+        assert avoided_within(world, 14)[8:] == [{"ab"} if is_muted else set()] * 20
+        if is_muted:
+            assert not any(world.workers[n].all_waits() for n in fault_table.region(world, "a"))
+
+
 def test_a_route_that_was_cut_before_an_outage_is_used_soon_after_that():
     story = fault_pairs.Story("cut at leader", "outage", False, "abcabca", seed=60000108)
     with fault_pairs.warm_run(story) as world:

@@ -32,8 +32,8 @@ _BACK_OFF_S = 10.0
 
 class Lateness(NamedTuple):
     for_s: float
-    is_still: bool
-    """Nothing at all arrives."""
+    share: float
+    """Of the needed rate, how much arrives. It is 0 while the edge stands still."""
 
 
 Late = Mapping[str, Lateness]
@@ -77,11 +77,12 @@ class Gauge:
             self._late_s = 0.0
             return None
         passed_s = progress.note(now, arrived_bytes)
-        keeps_pace = 0 < needed_rate * min(progress.age_s, WINDOW_S) <= progress.bytes_in(WINDOW_S)
-        self._late_s = 0.0 if keeps_pace else self._late_s + passed_s
+        needed_bytes = needed_rate * min(progress.age_s, WINDOW_S)
+        share = progress.bytes_in(WINDOW_S) / needed_bytes if needed_bytes else 1.0
+        self._late_s = 0.0 if needed_bytes and share >= 1 else self._late_s + passed_s
         if self._late_s <= stripes.STILL_S:
             return None
-        return Lateness(self._late_s, not progress.bytes_in(stripes.STILL_S))
+        return Lateness(self._late_s, share if progress.bytes_in(stripes.STILL_S) else 0.0)
 
 
 class Trial:
@@ -93,8 +94,9 @@ class Trial:
     """
 
     def __init__(self, now: float, least_bytes: int) -> None:
-        self._least_bytes, self._has_moved = least_bytes, False
-        self.verdict: Lateness | None = Lateness(0.0, True)
+        self._least_bytes, self._share = least_bytes, 0.0
+        """The second is what the last try ended with, or more if this one has shown more."""
+        self.verdict: Lateness | None = Lateness(0.0, 0.0)
         self._begin(now)
 
     def _begin(self, now: float) -> None:
@@ -112,15 +114,17 @@ class Trial:
         progress = self._progress
         passed_s = progress.note(now, arrived_bytes)
         first_bytes = max(math.ceil(rate * _LOOK_S / 10), self._least_bytes)
-        self._has_moved |= arrived_bytes >= self._least_bytes
-        self.verdict = Lateness(0.0, not self._has_moved)
-        if progress.bytes_in(WINDOW_S) >= max(rate * WINDOW_S, self._least_bytes):
-            self.verdict, self._passed_s = None, progress.age_s
-        elif progress.age_s - self._passed_s > 2 * WINDOW_S + _OPENING_ROUND_TRIPS * rtt_s:
-            self._has_moved, self._rests_until = progress.bytes_in(WINDOW_S) > 0, now + 2 * WINDOW_S
+        lately_bytes = progress.bytes_in(WINDOW_S) * (arrived_bytes >= self._least_bytes)
+        share = lately_bytes / max(rate * WINDOW_S, self._least_bytes)
+        self._passed_s = progress.age_s if share >= _MARGIN else self._passed_s
+        if progress.age_s - self._passed_s > 2 * WINDOW_S + _OPENING_ROUND_TRIPS * rtt_s:
+            self._share, self._rests_until = share, now + 2 * WINDOW_S
+        self._share = max(self._share, share)
+        self.verdict = None if share >= _MARGIN else Lateness(0.0, min(self._share, 1.0))
+        if self._rests_until is not None:
             return 0
         room_bytes = first_bytes + progress.bytes_in(rtt_s + _LOOK_S) + arrived_bytes
-        most_bytes = max(math.ceil(_MARGIN * rate * passed_s), self._least_bytes)
+        most_bytes = max(math.ceil(_MARGIN**2 * rate * passed_s), self._least_bytes)
         size_bytes = max(min(room_bytes - self._sent_bytes, most_bytes), 0)
         self._sent_bytes += size_bytes
         return size_bytes
@@ -143,7 +147,7 @@ def triers(view: View, region: str) -> list[str]:
 
 
 def trials(context: Context) -> dict[Member, float]:
-    """Those to which this member sends filler, each with the bytes a second that must arrive."""
+    """Those to which this member sends filler, each with the bytes a second that sums need."""
     if not context.ranked:
         return {}
     view, me = context.view, context.me
@@ -159,7 +163,7 @@ def trials(context: Context) -> dict[Member, float]:
     # It carries the terms for one region's roots, and the totals of another's.
     share = 2 / max(sum(map(bool, view.trees.values())), 2) / len(senders)
     turn, ends = senders.index(me.name), filter(None, (triers(view, each) for each in far))
-    return {view.members[names[turn % len(names)]]: _MARGIN * share * rate for names in ends}
+    return {view.members[names[turn % len(names)]]: share * rate for names in ends}
 
 
 def report(context: Context, below: Iterable[Peer]) -> tuple[LateEdge, ...]:

@@ -104,6 +104,16 @@ class Detours:
         trees = self._context.view.trees
         return [name for region in sorted(self.present(more).muted) for name in trees[region]]
 
+    def most_share(self, routes: Collection[Edge], others: Collection[Edge]) -> float:
+        """These are worth avoiding, beside the `others`, if they carry no more of what the sums
+        need. That is the share of the group that would still count. But no more are muted for a
+        route that moves than could rest, and nobody if the sums have no pace to keep."""
+        context, view = self._context, self._context.view
+        regions = self._round({*others, *routes}).muted - self._round(others).muted
+        share = sum(len(view.ranked.keys() & view.trees[r]) for r in regions) / len(view.ranked)
+        has_pace = context.last_plan and context.last_plan[0].needed_rate
+        return 1 - share if share <= (1 / 3 if has_pace else 0) else 0.0
+
     def is_leader_deaf(self) -> bool:
         """The total cannot reach this worker's region."""
         way, own = self.present(), self._context.me.region
@@ -139,15 +149,15 @@ class Detours:
         return [route for a, b in pairs for route in ((a, b), (b, a))]
 
     def _failing_trials(self) -> list[Edge]:
-        """Those that most of their senders fail. One that moves, however slowly, mutes nobody."""
+        """Those that most of their senders fail, and that are still worth avoiding."""
         view, late = self._context.view, late_edges(self._context)
 
-        def fails(route: Edge, edges: list[LateEdge]) -> bool:
+        def fails(route: Edge, most_share: float) -> bool:
             senders, receivers = ({*crossings.triers(view, region)} for region in route)
-            failed = {edge.sender for edge in edges if edge.receiver in receivers} & senders
-            return 2 * len(failed) > len(senders)
+            edges = (e for e in late if e.receiver in receivers and e.share <= most_share)
+            return 2 * len(senders.intersection(edge.sender for edge in edges)) > len(senders)
 
-        slow = [route for route in self.broken if fails(route, late)]
-        still = [route for route in slow if fails(route, [e for e in late if e.is_still])]
-        cut = {*still, *self._silent_routes()}
-        return slow if self._round({*cut, *slow}).muted <= self._round(cut).muted else still
+        cut = {*self._silent_routes(), *(route for route in self.broken if fails(route, 0.0))}
+        slow = [route for route in self.broken if fails(route, 1.0)]
+        most_share = self.most_share(slow, cut)
+        return [route for route in slow if fails(route, most_share)]

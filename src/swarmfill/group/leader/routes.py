@@ -1,8 +1,8 @@
 """Judges the routes between regions, before any member at their ends is blamed.
 
 Its facts are the edges that their senders find late. A slow route is avoided if that mutes nobody,
-which means that its ends keep pace with a third region. Only a route that stands still may mute.
-See journal/slow-routes.md.
+which means that its ends keep pace with a third region. A region is muted only if the rest gain
+more than its work. See journal/slow-routes.md.
 """
 
 from __future__ import annotations
@@ -56,9 +56,11 @@ class Routes:
         owners = stripes.owners(context.view, plan).keys() & context.view.members.keys()
         routes = self._by_route(late, owners - {*slow})
         found = self._mostly(routes, owners, 0, least_s)
-        if found and not {*ways.muted(found)} <= {*ways.muted()}:
-            still = {route: [e for e in edges if e.is_still] for route, edges in routes.items()}
-            found = self._mostly(still, owners, 1, least_s)
+        if found and (most := ways.most_share(found, ways.broken)) < 1:
+            worst = {
+                route: [e for e in edges if e.share <= most] for route, edges in routes.items()
+            }
+            found = self._mostly(worst, owners, 1, least_s)
             # A region that is silent too is cut off or dead, and must not be the one that is kept.
             ends = (context.view.trees[region] for route in found for region in route)
             found = found if all(any(map(self._is_heard, names)) for names in ends) else set()
