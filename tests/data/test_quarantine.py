@@ -600,6 +600,6 @@ def test_bad_batches_at_the_end_of_the_data_are_settled_after_a_few_failures():
         used = [rank for rank in range(2) if rank not in failed]
         seen.update(*(sampler.batch(rank, 2) for rank in used))
         sampler.advance(update(2, used, failed), applied=bool(used))
-    assert sampler.done and (sampler.skipped, sampler.owed) == (len(bad) - 1, 3)
+    assert sampler.done and (sampler.skipped, sampler.owed) == (len(bad) - 2, 4)
     left = map(sampler.order.samples, sampler.open_pool().quarantine)
     assert seen.union(bad, *left) == {*range(1203)}

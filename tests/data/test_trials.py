@@ -194,3 +194,19 @@ def test_one_sources_bad_sample_does_not_use_up_the_tries_of_another_sources_sam
         return [batch[batch.located.index(("wiki", 7))]]
 
     assert fleet.finish(fate) == (4799, 1, 0)
+
+
+@pytest.mark.parametrize("word", ["nan", "dies"])
+def test_two_bad_fillers_in_a_row_convict_no_sound_sample(word):
+    """Each sample that is first dealt as the only filler beside 41 turns out to be bad."""
+    fleet, bad, met = Fleet(Sampler(4001, 2, shuffle=False), "abcd", held=2), {40}, set()
+
+    def fate(_, batch):
+        if 41 in batch and len(bad) < 4:
+            bad.update({*batch} - met - {41})
+        met.update(batch)
+        return word if bad & {*batch} else None
+
+    fleet.finish(fate)
+    left = map(fleet.sampler.order.samples, fleet.sampler.open_pool().take_all())
+    assert len(bad) == 4 and 41 in {index for *_, index in fleet.seen}.union(*left)

@@ -2,10 +2,7 @@
 
 import pytest
 
-from swarmfill import Sampler
-from swarmfill.data.lending import Lender
 from swarmfill.lab.simulator.model import Host
-from tests.data.updates import update
 from tests.lab.simulator.staging import group, next_step, run_briskly_until, slow_down, view
 
 
@@ -25,14 +22,3 @@ def test_a_kill_beside_a_slow_standby_loses_no_confirmed_step():
     world.kill("w0")
     world.timeline.run(20)
     assert spare.step >= step
-
-
-@known("pair-is-lent-one-sample-twice")
-def test_a_pair_is_never_lent_one_sample_at_once():
-    lender = Lender(sampler := Sampler(40, 4, epochs=3))
-    lender.lend(update(2, [0, 1]), "ab", 8, 8)
-    held = [
-        {index for span in lender.lease(name).spans for index in sampler.order.samples(span)}
-        for name in "ab"
-    ]
-    assert not held[0] & held[1]

@@ -42,6 +42,7 @@ class Deal:
             set(catalog.readers(stream, tuple(wants))).difference(checkers.barred)
             for stream, checkers in enumerate(self._checkers)
         ]
+        self._firsts: dict[str, list[Span]] = {}
         self._refill = min(wants.values())
         self._reserving: set[int] = set()
         """The streams whose fresh batches come from each worker's own reserve."""
@@ -65,7 +66,7 @@ class Deal:
         ready = pool.take_ready(lent, pace, unread={at for at in streams if not self._takers[at]})
         for span in filter(quarantine.is_sole_suspect, (*ready, *lent)):
             self._on_trial.update(self._readers(pool.stream_of(span)))
-        firsts = {name: self._first(name) for name in joiners}
+        self._firsts.update((name, self._first(name)) for name in joiners)
         for stream, own in itertools.groupby(sorted(ready, key=pool.stream_of), pool.stream_of):
             self._deal_again(stream, list(own))
         size = pool.supply.batch_size
@@ -76,7 +77,12 @@ class Deal:
             self._deal_plain(stream, self._room(stream))
         if balance:
             pool.balance = balance.after(pool.out(), self._refill * size, most * size)
-        return {name: [*firsts.get(name, ()), *hands.of(name)] for name in hands.wants}
+        return {name: self.of(name) for name in hands.wants}
+
+    def of(self, name: str) -> list[Span]:
+        """What that worker has been dealt so far."""
+        hands = self._hands
+        return [*self._firsts.get(name, ()), *hands.of(name)] if name in hands.wants else []
 
     def _without_the_held(self) -> Balance:
         """A worker that is held or looks broken clears itself on the common data, while it can.

@@ -226,12 +226,16 @@ class Lender:
                     joiners += [name] if is_streaming else []
                 if (count := counts.get(name, 0)) < least and name not in departed:
                     wants[name] = most - count
-            pool.set_size(update.size - len(departed))
+            pool.set_size(size := update.size - len(departed))
             if wants:
                 pool.lead = max(pool.lead, len(accounts) * most)
                 deal = Deal(pool, update, tuple(accounts), wants, screen, accounts.holds_suspects)
                 pace = self._sampler.state["inner_steps"]
-                for name, hand in deal.hands(_watched(accounts), pace, joiners, most).items():
+                with pool.dealing(
+                    size, lambda: (accounts[n].ahead() + deal.of(n) for n in accounts)
+                ):
+                    hands = deal.hands(_watched(accounts), pace, joiners, most)
+                for name, hand in hands.items():
                     accounts[name].add(hand)
 
 

@@ -132,8 +132,8 @@ def _read_shares(saved: Mapping[str, Any], seed: int) -> Read:
         return found if saved["epochs"] is None else min(found, int(saved["epochs"] * length))
 
     unused = [
-        Span(position(batch), position(batch + 1) - position(batch))
-        for share in saved["returned"]
+        Span(position(batch), position(batch + 1) - position(batch)).noting(workers=(*names[:2],))
+        for share, names in saved["returned"].items()
         for batch in range(share * count, (share + 1) * count)
         if position(batch) < position(batch + 1)
     ]

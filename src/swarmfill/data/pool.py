@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bisect
+import contextlib
 import functools
 import itertools
 import logging
@@ -21,6 +22,7 @@ from swarmfill.data.quarantine import Health
 from swarmfill.data.reserves import Reserves
 from swarmfill.data.spans import Parked, Record, Span
 from swarmfill.data.supply import Supply
+from swarmfill.data.untried import Holdings, Untried
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +67,9 @@ class BatchPool:
         self._dangerous_epochs: list[int] = []
         self._dangerous_samples: dict[tuple[int, ...], frozenset[int]] = {}
         self._barred: list[Span] = []
+        self._untried: Untried | None = None
+        self._halted: set[int] = set()
+        """The streams that deal no more until a worker has been through an untried sample."""
 
     def commit(
         self,
@@ -240,6 +245,28 @@ class BatchPool:
 
     # Dealing.
 
+    @contextlib.contextmanager
+    def dealing(self, size: int, holdings: Holdings) -> Iterator[None]:
+        """What is taken in this block goes to so many workers."""
+        self.set_size(size)
+        if size > 1:
+            self._untried = Untried(self._state, self.supply, size, holdings, self._waiting)
+        yield
+        self._untried, self._halted = None, set()
+
+    def _waiting(self) -> Iterator[Span]:
+        return itertools.chain(self.quarantine, *(map(spans.from_text, t) for t in self._returned))
+
+    def _hand_out(self, some: Iterable[Span], taken: list[Span]) -> list[Span]:
+        """Adds those batches to `taken`, but for those that wait for an untried sample."""
+        for span in some:
+            count = self._untried.free(span, taken) if self._untried else span.count
+            taken += [span.cut(0, count)] if count else []
+            if count < span.count:
+                self.put([span.cut(count, span.count)])
+                self._halted.add(self.stream_of(span))
+        return taken
+
     def take_ready(
         self,
         lent: Sequence[Span] = (),
@@ -273,7 +300,7 @@ class BatchPool:
                 elif not record.without or self.order.samples(span):
                     unscreened.append(span)
         if not (self.banned or self._dangerous):
-            return sorted(unscreened, key=lambda span: not span.record.owed)
+            return self._hand_out(sorted(unscreened, key=lambda span: not span.record.owed), [])
         # Those that are owed come first, since others may add samples to them.
         for span in sorted(unscreened, key=lambda span: not span.record.owed):
             is_half = quarantine.is_deadly_half(span.record)
@@ -282,7 +309,7 @@ class BatchPool:
             else:
                 ready += (free := self._screened(span))
                 half_is_out |= is_half and bool(free)
-        return self._apart_from_trials(ready, lent)
+        return self._hand_out(self._apart_from_trials(ready, lent), [])
 
     def _apart_from_trials(self, ready: list[Span], lent: Sequence[Span]) -> list[Span]:
         """While a death could convict a sample, its stream's other suspects wait."""
@@ -325,7 +352,7 @@ class BatchPool:
             for span in (*self.quarantine, *lent)
             if quarantine.may_need_trial(record := span.record)
             and self.order.exists(span.start)
-            and (goes_on or not (record.owed or self._alone))
+            and (goes_on or not (self._alone or (record.parked if record.trial else record.owed)))
         }
         for at, span in enumerate(self.quarantine):
             if span.record.parked == Parked.STOCK and self.stream_of(span) not in needed:
@@ -385,8 +412,8 @@ class BatchPool:
         while count and passed_over <= self._state["length"]:
             if not (span := take_some(count)):
                 break
-            taken += (free := self._screened(span))
-            count -= (dealt := spans.total(free))
+            before = len(taken)
+            count -= (dealt := spans.total(self._hand_out(self._screened(span), taken)[before:]))
             passed_over = 0 if dealt else passed_over + span.count * span.size
         return taken
 
@@ -402,7 +429,7 @@ class BatchPool:
             for texts in self._returned:
                 texts.sort(reverse=True)
             self._sorted = True
-        if not (returned := self._returned[stream]):
+        if not (returned := self._returned[stream]) or stream in self._halted:
             return None
         if spans.turn_of(returned[-1]) >= self.supply.nexts[stream] and self.has_fresh(stream):
             return None
@@ -420,7 +447,7 @@ class BatchPool:
             len(barred) >= _MAX_BARRED or len({*map(self.epoch_of, barred)}) >= _MAX_BARRED_EPOCHS
         )
         self._release_outdated()
-        if crowded or not self.has_fresh(stream):
+        if crowded or stream in self._halted or not self.has_fresh(stream):
             return None
         if name is not None:
             return self.reserves.take(stream, name, count)

@@ -59,7 +59,9 @@ def is_dangerous(record: Record) -> bool:
 def is_watched(span: Span) -> bool:
     """Whether its record bears on other batches while it is lent. One death's does not."""
     record = span.noted
-    return record is not None and bool(record.missing or record.owed or is_dangerous(record))
+    if record is None:
+        return False
+    return bool(record.missing or record.owed or record.only or is_dangerous(record))
 
 
 def is_deadly_half(record: Record) -> bool:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from swarmfill.data import balance, ledger, old_samplers, parts, revising, sources
+from swarmfill.data import balance, ledger, old_samplers, parts, revising, sources, untried
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.spans import Parked, Record, Span, trimmed
@@ -63,6 +63,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "fatal": [],  # The samples that are out for the rest of the run.
         "skipped": 0,
         "skipped_in": {},  # By source, those that failed there.
+        "untried": "",  # By slot, the last epoch whose samples may be untried, if not 0.
         "lead": 0,  # The most batches that all leases have had room for.
         "passed_over": 0,  # How many samples restores have skipped.
     }
@@ -86,7 +87,8 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
 
 def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
-        return {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}} | copied(saved)
+        later = {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}, "untried": ""}
+        return later | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (
@@ -148,6 +150,8 @@ def resumed(
         pool.banned = frozenset()  # They may only have been too many for the memory.
         _put_in_size([*pool.take_all(), *_before_scraps(pool.supply)], pool, size)
     pool.commit()
+    if changed or skip:
+        state["untried"] = untried.after_restore(pool.supply)
     return state
 
 

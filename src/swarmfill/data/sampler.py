@@ -344,8 +344,13 @@ class Sampler:
 
     def _deal(self, pool: BatchPool, size: int) -> list[Span]:
         """Takes out one step's batches: those that are ready again, and then fresh ones."""
-        pool.set_size(size)
         pool.put([*ledger.unused(self.state), *pool.reserves.release()])  # From a DiLoCo's stage.
+        dealt: list[Span] = []
+        with pool.dealing(size, lambda: ([span] for span in dealt)):
+            dealt += self._retries(pool, size)
+            return dealt + pool.take(size * self.state["inner_steps"] - spans.total(dealt))
+
+    def _retries(self, pool: BatchPool, size: int) -> list[Span]:
         # A voter that leaves is absent for some steps before the record that says why. The only
         # worker that is present must not get a batch that may just have ended the other.
         ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)
@@ -360,7 +365,7 @@ class Sampler:
             retries = (wanted + pool.step % 2) // 2 if size == 1 else wanted // 2
         dealt, left = spans.divided(ready, (retries, waiting))
         pool.put(left)
-        return dealt + pool.take(wanted - spans.total(dealt))
+        return dealt
 
     def _turn(self, rank: int, size: int) -> int:
         """Returns the index of this rank's share.

@@ -38,7 +38,7 @@ class Parked(enum.IntEnum):
     STOCK = 7
     """It is sound, and is kept to fill the trial that a suspect may come to need."""
     FOR_ITS_FILLERS = 8
-    """It is a sole suspect, and the batch that has its last fillers without it is being tried."""
+    """It is a sole suspect, and its last fillers have yet to be trained on without it."""
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -63,7 +63,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     proofs: int = 0
     """How many of those times were on a sound worker, and apart from other suspects."""
     control: tuple[int, ...] = ()
-    """The fillers that it last failed among, if it has been parked without them."""
+    """The fillers that it last failed among and that are not cleared, if it waits without them."""
     retried: bool = False
     """After its deaths, it has had its try at its epoch's end."""
 

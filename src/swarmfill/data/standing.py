@@ -38,7 +38,7 @@ def owed(state: Mapping[str, Any]) -> int:
 
 def settled(state: Mapping[str, Any]) -> int:
     """How many samples lie before each stream's first unused one."""
-    first, *others = _firsts(state)
+    first, *others = firsts(state)
     return max(dealt_in({**state, "next": first, "lab_next": others, "reserved": ()}), 0)
 
 
@@ -49,7 +49,7 @@ def failures(state: Mapping[str, Any], name: str) -> tuple[int, int]:
     blamed, read = aside.count_blamed(state["aside"], slot), max(through - state["passed_over"], 0)
     if len(supply.catalog.sources) == 1:
         return state["skipped"] + blamed, read
-    first = _firsts(state)[supply.catalog.sources[slot].stream]
+    first = firsts(state)[supply.catalog.sources[slot].stream]
     phase = supply.order.phase(first)
     own = phase.reached(first).get(slot, 0) if phase else supply.reached()[slot]
     return state["skipped_in"].get(name, 0) + blamed, own * read // max(through, 1)
@@ -59,7 +59,7 @@ def least_epoch(state: Mapping[str, Any]) -> int:
     supply, texts = Supply(state), state["phases"]
     reached = supply.reached()
     # A source that has changed its labs may have unused samples in several streams and phases.
-    for stream, (unused, fresh) in enumerate(zip(_firsts(state), supply.nexts, strict=True)):
+    for stream, (unused, fresh) in enumerate(zip(firsts(state), supply.nexts, strict=True)):
         at = bisect.bisect(state["aside"], spans.key_of(stream * STREAM_SPACE))
         first = min((unused, *map(spans.turn_of, state["aside"][at : at + 1])))
         since, until = (phases.place_of(texts, each) for each in (first, fresh))
@@ -119,7 +119,8 @@ def _is_open(state: Mapping[str, Any], supply: Supply, stream: int) -> bool:
     return supply.has_fresh(stream) or (first is not None and supply.order.exists(first))
 
 
-def _firsts(state: Mapping[str, Any]) -> list[int]:
+def firsts(state: Mapping[str, Any]) -> list[int]:
+    """Each stream's first position that is not used."""
     pairs = zip(
         (state["open"], *state["lab_open"]), (state["next"], *state["lab_next"]), strict=True
     )

@@ -68,17 +68,19 @@ class Trials:
     def settled(self, batch: Span, is_sound: bool) -> None:
         """It was trained on, or has failed enough. It may have the fillers of a sole suspect."""
         pool = self._pool
-        for span in list(pool.quarantine) if batch.record.only and batch.record.owed else ():
+        waiting = (s for s in pool.quarantine if s.record.parked == Parked.FOR_ITS_FILLERS)
+        for span in list(waiting) if batch.record.only else ():
             record = span.record
-            if record.parked != Parked.FOR_ITS_FILLERS or span.start != batch.start:
+            tried = pool.order.samples(batch) if is_sound else pool.order.suspects(batch)
+            if (left := tuple(_without(record.control, tried))) == record.control:
                 continue
-            if tried := {*record.control}.intersection(pool.order.samples(batch)):
-                pool.quarantine.remove(span)
-                if is_sound and len(tried) == len(record.control):
-                    self._give_up(span)
-                else:
-                    until = Parked.FOR_A_JOINER if record.lost else Parked.DUE
-                    pool.put([span.noting(parked=until)])
+            pool.quarantine.remove(span)
+            if not is_sound:
+                pool.put([span.noting(parked=Parked.FOR_A_JOINER if record.lost else Parked.DUE)])
+            elif left:
+                pool.put([span.noting(control=left)])
+            else:
+                self._give_up(span)
 
     def wake(self) -> None:
         """Ends a step. The parked batches whose time has come are tried again."""
@@ -135,18 +137,14 @@ class Trials:
             return span
         if (proofs := record.proofs + is_proof) < _PROOFS:
             return span.noting(proofs=proofs, rounds=record.rounds + 1)
-        if len(fillers := _without(samples, suspects)) <= 1:
+        if not (fillers := _without(samples, suspects)):
             self._give_up(span)
-            self._release(span, fillers)
             return None
-        # Among so many, a bad one can be in both proofs. So they must succeed without the suspect.
-        span = span.noting(rounds=record.rounds + 1)
-        if not (stand_in := self._fillers(span, 1)):
-            return span
-        control = Record(only=(*fillers, *stand_in), owed=True)
+        # Both proofs may have had a bad filler. So the last ones must succeed without the suspect.
         sole = span.noting(only=tuple(suspects), fillers=0, control=tuple(fillers), owed=True)
         sole = sole.noting(parked=Parked.FOR_ITS_FILLERS, spared=record.lost > 0)
-        pool.put([replace(sole, size=1), Span(span.start, len(control.only), noted=control)])
+        pool.put([replace(sole.noting(rounds=record.rounds + 1), size=1)])
+        self._release(sole, fillers + (self._fillers(span, 1) or []))
         return None
 
     def _give_up(self, span: Span) -> None:
