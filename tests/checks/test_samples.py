@@ -12,7 +12,7 @@ from swarmfill import Sampler, Update
 NAMES = "abcdefghijk"
 
 
-def played(seed):
+def played(seed, poison=POISON):
     """What the judge reads of a run's history."""
     sampler, draw = Sampler(SAMPLES, BATCH, epochs=None, seed=seed), random.Random(seed)
     updates, offers, size = {}, {}, len(NAMES)
@@ -21,7 +21,7 @@ def played(seed):
         for rank, name in enumerate(NAMES):
             batch = sampler.batch(rank, size)
             offers[name, step] = None, {"batch": batch}
-            (failed if POISON in batch or draw.random() < 0.02 else used)[name] = rank
+            (failed if poison in batch or draw.random() < 0.02 else used)[name] = rank
         given = {"ranks": (*used.values(),), "nonfinite_ranks": (*failed.values(),)}
         sampler.advance(Update(step, (*used,), 1.0, b"", size=size, nonfinite=(*failed,), **given))
         updates[step] = {"names": used, "nonfinite": failed, "size": size, "departed": []}
@@ -37,3 +37,20 @@ def test_samples_may_lag_only_if_they_are_counted_as_owed(seed):
         update["owed"] = 0
     [(_, text)] = account(history)
     assert "owes 0" in text
+
+
+def hiding(count, newcomer=False):
+    """One worker departs, and so many of the first epoch's samples are never used but owed."""
+    history = played(0, poison=None)
+    for name in list(history.updates[5]["names"])[:count]:
+        history.offer(name, 5)[1]["batch"].pop()
+    history.updates[6]["departed"] = ["k" if newcomer else "gone"]
+    for update in history.updates.values():
+        update["owed"] = count
+    return [text for _, text in account(history)]
+
+
+def test_a_departure_excuses_only_a_small_debt_and_only_until_a_newcomer_has_trained():
+    assert not hiding(1)
+    for [text] in hiding(9), hiding(1, newcomer=True):
+        assert "could have been used" in text

@@ -65,6 +65,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "skipped_in": {},  # By source, those that failed there.
         "untried": "",  # By slot, the last epoch whose samples may be untried, if not 0.
         "lead": 0,  # The most batches that all leases have had room for.
+        "last_skip": 0,  # The count that the latest restore with a skip asked for.
         "passed_over": 0,  # How many samples restores have skipped.
     }
 
@@ -87,8 +88,8 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
 
 def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
-        later = {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}, "untried": ""}
-        return later | copied(saved)
+        later = {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}}
+        return later | {"untried": "", "last_skip": 0} | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (
@@ -126,10 +127,11 @@ def resumed(
             "The data set is another one, so the sampler starts at its first epoch. If samples "
             "were only added at its end, pass appended=True, and no used one comes again."
         )
-        return first_state(settings)
+        return first_state(settings) | {"last_skip": state["last_skip"]}
     pool = end_leases(state)
     if skip:  # Under the saved run's weights, since it is that run's samples that are meant.
         pool.pass_over(skip)
+        state["last_skip"] = skip
     if changed:
         pool.put(pool.reserves.release())
     pool.commit()

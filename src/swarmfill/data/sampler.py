@@ -7,7 +7,7 @@ import itertools
 import logging
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from swarmfill.data import aside, batch_notes, catalog, ledger, resuming, sources, spans, standing
 from swarmfill.data.batch_notes import Note
@@ -128,6 +128,8 @@ class Sampler:
         """The position in `lease` of the batch that the next `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
         """A thread's id, and the snapshot that it sees while another thread advances this one."""
+        self.same_skip: Literal["repeat", "omit", "refuse"] = "repeat"
+        """For adapters: what a restore does that asks for the count of the run's last skip."""
         restoring.register(self)
 
     @staticmethod
@@ -295,6 +297,13 @@ class Sampler:
 
     def resumed(self, saved: Mapping[str, Any], skip: int = 0) -> dict[str, Any]:
         """Returns the state that continues from `saved` under this sampler's settings."""
+        if skip and skip == saved.get("last_skip"):
+            if self.same_skip == "refuse":
+                raise ConfigError(
+                    f"The saved run has already had skip_samples={skip}. Nothing was loaded. "
+                    f"Leave the argument out, or skip {skip + 1} if this is another spike."
+                )
+            skip = 0 if self.same_skip == "omit" else skip
         return resuming.resumed(saved, self._settings, self._appended, skip)
 
     def _asked_for(self, inner_step: int | None) -> int:

@@ -178,15 +178,16 @@ def test_a_joiner_takes_the_runs_length_and_measures_its_speed_from_its_own_star
     assert all(rate == pytest.approx(RATE * (1 - epoch), abs=RATE / 4) for epoch, rate in rates)
 
 
-def skipping(config, end):
+def skipping(config, end, **options):
     """Notes how many samples count as used at its first read, which is also its end."""
 
     def on_read(_):
         if not (noted := Path(f"used before {end}")).exists():
             noted.write_text(str(swarm.worker.samples_used))
-            signal.raise_signal(signal.SIGKILL if end == "kill" else signal.SIGTERM)
+            signal.raise_signal(signal.SIGKILL if "kill" in end else signal.SIGTERM)
 
-    swarm = Swarm(1, "checkpoint", config=config, closed=True, skip_samples=40, inner_steps=2)
+    options |= {"closed": True, "skip_samples": 40, "inner_steps": 2}
+    swarm = Swarm(1, "checkpoint", config=config, **options)
     with pytest.raises(SystemExit):
         HuggingFace(swarm, -1, 2000, on_read, num_train_epochs=1).trainer.train()
 
@@ -199,6 +200,29 @@ def test_a_closed_job_that_restores_by_itself_neither_repeats_a_skip_nor_forgets
     assert results == [[KILLED], [None], [None]]
     first, second, third = (int(Path(f"used before {end}").read_text()) for end in ends)
     assert 40 <= first == second and third <= second + BATCH
+
+
+def test_nor_does_it_forget_one_that_nobody_has_saved_yet(lab):
+    run(lab, "new", {"data": Source(2000)}, 2 * BATCH, num_train_epochs=1)
+    Path("found").touch()
+    ends, unsaved = ("kill", "another kill"), functools.partial(skipping, saves=False)
+    results = [lab.ends(lab.start(1, unsaved, lab.config("a", "a"), end)) for end in ends]
+    first, second = (int(Path(f"used before {end}").read_text()) for end in ends)
+    assert results == [[KILLED]] * 2 and 40 <= first == second
+
+
+def skipping_again(config):
+    with pytest.raises(ConfigError, match="already had skip_samples=40"):
+        skipping(config, "never")
+
+
+def test_so_it_refuses_a_second_skip_that_it_could_not_tell_from_the_first(lab):
+    run(lab, "new", {"data": Source(2000)}, 2 * BATCH, num_train_epochs=1)
+    Path("found").touch()
+    lab.ends(lab.start(1, skipping, lab.config("a", "a"), "kill"))
+    Path("found").touch()
+    lab.run(1, skipping_again, lab.config("a", "a"))
+    assert Path("found").exists()
 
 
 def test_a_scheduler_that_the_program_has_put_in_the_tools_place_stays():

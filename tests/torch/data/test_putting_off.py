@@ -82,6 +82,18 @@ def test_a_second_outage_of_the_same_file_has_five_minutes_of_its_own(monkeypatc
     assert sorted(used) == list(range(4000)) and not sampler.skipped and storage.waited_s
 
 
+@pytest.mark.parametrize("gap_s", [3, 20])
+def test_so_has_one_that_follows_the_first_within_a_minute(monkeypatch, gap_s):
+    class Away(Storage):
+        def __getitem__(self, index):
+            is_away = 90 < self.now_s < 360 or 360 + gap_s < self.now_s < 600
+            self.ruined = FILE if is_away else ()
+            return super().__getitem__(index)
+
+    sampler, used, _ = one_epoch(Away(monkeypatch), 1.0)
+    assert sorted(used) == list(range(4000)) and not sampler.skipped
+
+
 @pytest.mark.parametrize("corrupt", ["web", "wiki"])
 def test_no_bad_sample_is_waited_for_once_its_batchs_outage_has_ended(monkeypatch, corrupt):
     class Part:

@@ -45,9 +45,9 @@ class Swarm:
 
     The file `found` decides whether it joins, restores `checkpoint` or begins anew: see
     `how_to_start`. A founder waits until the run has `founders` members. With `sources`, the
-    trainer's data set is a dict of those. `skip_samples` is for a restore that `found` orders,
-    and `prefer` for any. Without `saves`, it leaves all checkpoints to the holders. `options` are
-    those of `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
+    trainer's data set is a dict of those. `skip_samples` and `prefer` are for a restore.
+    Without `saves`, it leaves all checkpoints to the holders. `options` are those of
+    `StreamingDiLoCo` and `Sampler`, and `config` is `Config.load()` by default.
     """
 
     def __init__(
@@ -80,11 +80,8 @@ class Swarm:
             prepare(self._config)
             return order, order == "restore" and orders.FOUND.exists()
 
-        self._order, was_ordered = first_rank.answer(decide)
-        self._skip_samples = skip_samples if was_ordered else 0
-        """A closed job restores with nobody there to take the argument out."""
-        if skip_samples and self._order == "restore" and not was_ordered and self._leads:
-            log.warning("This restore skips no samples, since no file `found` has ordered it.")
+        self._order, self._was_ordered = first_rank.answer(decide)
+        self._skip_samples, self._is_closed = skip_samples, closed
         self._noticed = threading.Event()
         self._has_begun = False
         self._replica: StreamingDiLoCo
@@ -161,6 +158,8 @@ class Swarm:
         if self._has_begun:
             raise ConfigError("A Swarm trains once. Start the program again, or make another.")
         self._has_begun, self.fit = True, Fit(plan, schedulers, remake)
+        if self._is_closed:  # It restores by itself, and tells by the count whether a skip is made.
+            plan.sampler.same_skip = "refuse" if self._was_ordered else "omit"
         options |= {"sampler": plan.sampler, **self._options}
         options["samples_per_step"] = plan.samples_per_step
         self._replica = replica = StreamingDiLoCo(model, optimizer, schedulers, **options)
@@ -179,7 +178,7 @@ class Swarm:
             name, step, address = self.worker.name, self.worker.step, self.worker.address
             if self._leads:
                 log.info("%s is a member at step %d, on %s (%s)", name, step, address, self._order)
-            if self._skip_samples:  # No later restore repeats the skip, so it must find it made.
+            if self._skip_samples and self._was_ordered:  # The argument may now be taken out.
                 self.save(self.worker.rank + 1)
             yield self.worker
             is_first = self.worker.rank == 0
