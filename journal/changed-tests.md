@@ -410,3 +410,16 @@ Models that had not written these changes read their diffs. They did not run the
 | `torch/test_handover` | It gains a count that always runs, and has no outer momentum any more. |
 | `connectors/test_same_steps` | It is stricter on samples and restores. Its plain loader fills a short batch as the connector does, so it is no independent check of that. |
 | `mixed_stories`, `test_bad_data` and `test_quarantine` | Three checks had become weaker than the trials require, and were tightened again. |
+
+## A second reading of the judge's account of samples
+
+A model that wrote neither compared `checks/samples.py` with the rule that it replaced, and `torch/test_editing` with its version at 81ce9419.
+
+| test | verdict |
+| --- | --- |
+| The judge, on skips | It is stricter. |
+| The judge, on an epoch's end | It was weaker. After any one departure, any number of lost samples passed for the rest of the run if they were called owed. A departure now excuses two batches. That ends after two epochs with no debt, or with a newcomer if fewer than three have departed. A test plants both faults. It stays weaker than the old rule by that allowance, which the product's promise needs. |
+| The judge, on repeats | It was weaker, since a large `owed` widened the slack. The judge now counts the lagging samples itself. |
+| `torch/test_editing` | It is as strict. The moved code does the same, and the imported `folder` is still set up for all 44 tests. |
+
+The mended rule was given 110 seeded runs of the real sampler, with deaths at random and up to four on one sound batch. Its first version blamed eight: such a batch can stay parked for good if its epoch has no filler, and a trial can outlast its epoch.

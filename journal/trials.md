@@ -20,7 +20,7 @@ Only the last was built.
 
 The suspects are halved until one is left. A half that is too small is filled with unused samples of the same epoch: up to two samples, or up to a full batch in a program that has had no short one. A piece that succeeds is trained on like any batch, so its fillers count once.
 The last suspect must fail twice, among different fillers, since a filler may be the bad one. With one proof, and batches of one, the stories convicted a sound sample on three workers that had each just broken.
-Among the many fillers of a full batch, [both proofs can have a bad one](bugs/bad-fillers-convict-sound-samples.md). So there the last fillers must also succeed without the suspect, which is parked meanwhile.
+Even so, [both proofs can have a bad filler](bugs/bad-fillers-convict-sound-samples.md). So the last fillers must also succeed without the suspect, which is parked meanwhile.
 
 After deaths, one piece is out at a time, and the stream's other suspects wait while a single sample is. A death is proof only if its worker had trained on other batches, and held no other suspect.
 
@@ -28,7 +28,7 @@ After deaths, one piece is out at a time, and the stream's other suspects wait w
 | --- | --- |
 | has cost workers | Once a new reader of it has trained. If no death pointed at it alone, also once at its epoch's end. With no filler it is tried whole once, if other workers have died too. |
 | failed where nothing succeeds | Once a reader of it has a success. |
-| waits for its fillers | If their batch fails too. After deaths it then waits for a new reader. |
+| waits for its fillers | If they become suspects themselves. After deaths it then waits for a new reader. |
 | found no filler | After a restore, as all others are too. |
 
 **Why a trial waits for a joiner.** Narrowing a batch of 64 costs six more workers. Where nobody replaces them, that would take a group of nine down to one for 63 samples. So a fixed group still loses three workers, or five with long leases, and the batch is owed.

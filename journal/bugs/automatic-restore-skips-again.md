@@ -8,8 +8,8 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** The argument went to every restore, and nobody is present at an automatic one to take it out.
 
-**Fix.** Only a restore that the file `found` orders skips, and another says that it does not. The founder saves as soon as it has founded, since a later
-restore would otherwise go back to before the skip. [A skip that nobody has saved yet](unsaved-skip-is-forgotten.md) can still be lost.
+**Fix.** At first only a restore that the file `found` ordered skipped, and the founder saved as soon as it had founded. That lost
+[a skip that nobody had saved yet](unsaved-skip-is-forgotten.md), so the checkpoint now says whether it has the skip.
 
 **Cost.** One save before the founder's first step, after a skip.
 

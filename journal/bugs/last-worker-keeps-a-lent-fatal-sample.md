@@ -16,7 +16,7 @@ But if the exception had another cause, sound samples were lost: in 27 of 300 si
 Before its next batch the worker also writes a [rescue file](../rescue-file.md).
 
 **Limit.** The survivor can still reach the batch before the group has recorded the other's departure. It then has no rescue file, and the run goes back to its last checkpoint.
-Before this fix, plain DiLoCo with steps of 0.05 s lost both workers so in 4 of 6 runs, within 0.5 s of each other. For a pair it takes one sample in two epochs' leases at once, and so a data set of few leases.
+Before this fix, plain DiLoCo with steps of 0.05 s lost both workers so in 4 of 6 runs, within 0.5 s of each other. For a pair it took one sample in two epochs' leases at once, which [is now kept from happening](pair-is-lent-one-sample-twice.md).
 It is also enough that the others go while a worker is on the fatal batch. An independent test, by a model, killed workers of groups of two to four on top of one fatal sample in 150.
 Of its 18 runs, 6 ended so. In four of them the sample stalled its worker for 6 s before it killed it, and in two it raised just as the others were killed.
 `tests/worker/test_rescue.py::test_a_batch_that_was_begun_with_company_costs_only_the_steps_since_the_last_checkpoint` shows the safe end.

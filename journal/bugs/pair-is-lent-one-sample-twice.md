@@ -1,6 +1,6 @@
 # A fatal sample can end both of a pair before either has a rescue file
 
-Subject: Training. Rank 1. Open.
+Subject: Training. Rank 1. Fixed.
 
 **Found by.** A reading of the project's own record, by a model.
 
@@ -8,6 +8,19 @@ Subject: Training. Rank 1. Open.
 
 **Cause.** Another epoch's batch is screened only against samples that are already suspect.
 
-**Tried.** Nothing yet. While two workers are left, the pool could screen each new batch against the other's lease of another epoch. Only a holder covers the case that the others die while a worker is on the fatal batch.
+| option | what is wrong with it |
+| --- | --- |
+| Never lend a sample that the other holds | One lease can hold a whole small data set, so the second worker would get nothing, for good. |
+| A rescue file before each batch that the other holds too | On such a data set, that is a file for each batch. |
+| Put the batches that overlap in the quarantine | Up to 1,024 would count as dealt, and the order would change. |
+| **Stop dealing at such a batch, but only during a source's first epoch** | It was chosen. A sample that a worker has been through is not fatal. |
 
-**Test.** `tests/known/test_last_saves.py::test_a_pair_is_never_lent_one_sample_at_once`, an expected failure.
+Only the last was built.
+
+**Fix.** While a source has a batch of its first epoch that no worker has been through, its stream stops at a batch that would put one of its samples in all workers' hands (`data/untried.py`). That holds for any number of workers, for leases and for batches that go by rank. A restore that skips or changes the sampler's settings begins another first epoch. A deal looks at samples only if that source has as many epochs in flight as there are workers.
+
+**Cost.** Once for each source, a small group may wait until the first epoch's last batches are reported.
+
+**Limit.** If the others go while all who are left hold the fatal sample, only a holder saves the run, as for [a single worker](last-worker-keeps-a-lent-fatal-sample.md). So it is if a change that the sampler is not told of makes a sample fatal in a later epoch.
+
+**Tests.** `tests/data/test_untried.py`

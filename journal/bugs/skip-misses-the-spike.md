@@ -24,6 +24,6 @@ A skip that passed a step of the batch size's ramp also lifted the bans on fatal
 
 **Cost.** A skip of n takes n from each set of labs, and a round or a quarter more from each.
 
-**What is left.** [A crowd of joiners](crowd-of-joiners-reaches-past-a-skip.md) can still reach past it.
+**What is left.** [A crowd of joiners](crowd-of-joiners-reaches-past-a-skip.md) can reach past a count of used samples, so the count is now of dealt ones.
 
 **Tests.** `tests/data/test_skips.py`

@@ -1,6 +1,6 @@
 # A closed job forgets a skip if it is lost before its next checkpoint
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by** a model, in the fix of [the skip that was repeated](automatic-restore-skips-again.md).
 
@@ -10,9 +10,10 @@ first save, or a loss while the founder waits for its `founders`.
 
 **Cause.** Nothing records from which checkpoint the skip was meant, and any machine may be the one that restores.
 
-**What was considered.** A restore could skip if the checkpoint has fewer skipped samples than the argument. That misses a second spike, and skips sound samples if the
-program was changed before the checkpoint was put back. A fix needs the argument to name the count of samples at which the skip begins.
+**What was considered.** A restore could skip if the checkpoint has fewer skipped samples than the argument, which misses a second spike. An argument that names where the skip begins would leave today's programs as they are. A mark beside the file `found` is on one machine only.
 
-**Remedy.** Restore again, with the file `found`.
+**Fix.** The sampler's state records the count that its last skip asked for. A closed job that restores by itself skips if the checkpoint has another. It could not tell a second skip of the same count from the first, so a restore that `found` orders refuses that by name, and leaves `found` in place.
 
-**Test.** `tests/known/test_swarms.py::test_a_closed_job_keeps_a_skip_that_nobody_has_saved_yet`.
+**Cost.** If a closed job has the argument and was never ordered to skip, its first restore by itself skips once. That is logged and counted, and going back to the checkpoint before the spike undoes it.
+
+**Tests.** In `tests/torch/connectors/test_lengths.py`, `test_nor_does_it_forget_one_that_nobody_has_saved_yet` and `test_so_it_refuses_a_second_skip_that_it_could_not_tell_from_the_first`.

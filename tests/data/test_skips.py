@@ -54,6 +54,22 @@ def test_nor_do_the_first_leases_of_joiners_reach_past_it(joiners):
     assert not dealt_again(group, Sampler(10**6, 2), 500, change)
 
 
+@pytest.mark.parametrize("block", [1, 50])
+@pytest.mark.parametrize("joiners", [12, 150])
+def test_nor_does_any_crowd_if_the_count_is_of_dealt_samples(joiners, block):
+    def mixture():
+        own = Source(10**6, weight=1, labs=["oslo"])
+        return Sampler({"web": Source(10**6, weight=4, block=block), "own": own}, 2)
+
+    (group := RecordingLabs(mixture(), {"oslo/a": 10})).run(10)
+    saved, dealt, sampler = group.sampler.state_dict(), group.sampler.dealt, mixture()
+    group.speeds |= {f"lima/{number}": 10 for number in range(joiners)}
+    group.run(4)
+    sampler.load_state_dict(sampler.resumed(saved, group.sampler.dealt - dealt))
+    (later := RecordingLabs(sampler, SPEEDS)).run(200)
+    assert later.seen and {*later.seen}.isdisjoint(group.seen)
+
+
 def test_a_skip_past_a_step_of_the_ramp_lifts_no_ban():
     saved, sampler = Sampler(1000, {0: 2, 50: 4}), Sampler(1000, {0: 2, 50: 4})
     assert sampler.resumed(saved.state_dict() | {"fatal": [7]}, 100)["fatal"] == [7]

@@ -11,7 +11,7 @@ from swarmfill.transfer.serve.donor import DonorStatistics
 
 STREAMING_METRICS = (
     *("own_loss", "peak_loss", "gradient_norm", "peak_gradient_norm", "learning_rate"),
-    *("samples_used", "tokens_used"),
+    *("samples_used", "samples_dealt", "tokens_used"),
 )
 
 

@@ -97,7 +97,7 @@ def test_a_spike_is_traced_to_its_worker_and_lab_for_a_minute():
         for now, loss in enumerate(losses):
             meter.enter(now)
             meter.stepped(now, loss, loss / 2, 3e-4)
-            meter.used, meter.late_share = (4000, 8_000_000), 0.25
+            meter.used, meter.dealt, meter.late_share = (4000, 8_000_000), 5120, 0.25
             meter.leave(now, now, 10)
         return msgspec.structs.replace(report_of(name), meters=meter.read(now))
 
@@ -107,6 +107,7 @@ def test_a_spike_is_traced_to_its_worker_and_lab_for_a_minute():
     assert re.search(r"^x .* 3 \(9\) +1.5 \(4.5\) +0.0003", text, re.M)
     for name, shown in {"x/a": "2 (9)", "x/b": "4 (4)", "y/c": "3 (3)", "z/d": "2 (inf)"}.items():
         assert re.search(rf"{name} .* {re.escape(shown)}", text)
+    assert re.search("dealt +5,120 samples", text)
     assert "4k samples, 8M tokens" in text and "when 25% of the data is left" in text
     samples = {x.name: x for family in families(status) for x in family.samples}
     assert samples["swarmfill_peak_loss"][1:3] == ({"lab": "x"}, 9)

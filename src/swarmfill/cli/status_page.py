@@ -94,6 +94,7 @@ def _training(seen: Overview) -> Iterator[tuple[str, str, str]]:
     if latest := max(meters, key=lambda each: each.step, default=None):
         counts = (latest.samples_used, "samples"), (latest.tokens_used, _unit(seen))
         yield "used", ", ".join(f"{_short(count)} {unit}" for count, unit in counts if count), ""
+        yield "dealt", f"{latest.samples_dealt:,} samples" if latest.samples_dealt else "", ""
         late = f"The schedule will end when {latest.late_share:.0%} of the data is left."
         yield "warning", late if latest.late_share else "", "yellow"
     unread = [each for each in seen.sources if each.workers == 0 and each.is_open]

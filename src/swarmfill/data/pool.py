@@ -221,12 +221,12 @@ class BatchPool:
             log.warning("Skipped %d samples, %s: %s", len(samples), why, self.order.named(samples))
 
     def pass_over(self, count: int) -> None:
-        """Skips each batch that could hold one of the next `count` samples that the run trains on.
+        """Skips each unused batch, and each that could hold one of the next `count` that are dealt.
 
-        Those may all be of any one stream, and lie as far ahead as leases and reserves reach.
+        Those may all be of any one stream, and lie as far ahead as reserves reach.
         """
         supply, passed = self.supply, 0
-        if self.lead:  # No state says who is yet to join, and a longer spike gives them more time.
+        if self.lead:  # The count may be of used samples, which joiners' leases run ahead of.
             count += max(self.lead * supply.largest_batch(count), count // _JOINERS_PART)
         counts = [count + self.reserves.reach(stream, count) for stream in supply.streams]
         self.put(self.reserves.release())

@@ -18,6 +18,7 @@ from swarmfill.data.pool import BatchPool
 from swarmfill.data.settling import Settlement
 from swarmfill.data.sources import PLAIN, Declared, Source, whole
 from swarmfill.data.spans import Span
+from swarmfill.data.supply import dealt_in
 from swarmfill.errors import ConfigError
 from swarmfill.ops.report import SourceShare
 from swarmfill.state import restoring
@@ -258,6 +259,11 @@ class Sampler:
     def progress(self) -> dict[str, SourceShare]:
         """By name, how far each source has come."""
         return standing.progress(dict(self._shown().state))
+
+    @property
+    def dealt(self) -> int:
+        """How many samples have been handed out or skipped, in all epochs. A skip counts these."""
+        return dealt_in(dict(self._shown().state))
 
     @property
     def owed(self) -> int:

@@ -153,6 +153,7 @@ def families(status: Status) -> Iterator[Metric]:
         ("training_step", meter("step"), "The step as this worker's program counts it."),
         ("loss", meter("loss"), "The group's mean loss in the last update."),
         ("samples_used", meter("samples_used"), "The samples that the group has been through."),
+        ("samples_dealt", meter("samples_dealt"), "The samples that were handed out or skipped."),
         ("tokens_used", meter("tokens_used"), "The weights that the group has synced."),
         ("late_data_ratio", meter("late_share"), "The data that will outlast the schedule."),
         ("tokens_per_second", meter("tokens_per_s"), "This worker's, over about a minute."),

@@ -67,6 +67,7 @@ class Meters(msgspec.Struct, frozen=True):
     """Of the data, what will come after the end of the learning rate's schedule."""
     sources: tuple[SourceShare, ...] = ()
     """A mixture's. Only a few workers report them."""
+    samples_dealt: int | None = None
 
     def at(self, now: float) -> Meters:
         if now < self.expires_at:

@@ -75,7 +75,7 @@ def test_a_restore_adds_a_source_and_skips(labs, tmp_path):
     step = swarmfill.restore(replica.state, path, skip_samples=24)
     with replica.found(labs[0], step=step) as worker:
         after = run(worker, model, DATA)
-        assert worker.samples_used == 140
+        assert worker.samples_used == worker.core.controls.meter.dealt == 140
     assert not {*after} & {*followed} and {*after} >= {*DATA["more"]}
     # The last steps before the checkpoint may have reached no part, and are then skipped too.
     assert 0 <= replica.sampler.skipped - (140 - len({*before, *after})) <= 12

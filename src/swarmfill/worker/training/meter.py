@@ -45,6 +45,7 @@ class TrainingMeter:
         self.held_back, self.late_share = False, 0.0
         self.used: tuple[int, int] | None = None
         """The group's samples and tokens."""
+        self.dealt: int | None = None
         self.sources: tuple[SourceShare, ...] = ()
         self._learning = Learning()
         self._losses, self._norms = _Peak(), _Peak()
@@ -112,6 +113,7 @@ class TrainingMeter:
             tokens_used=tokens_used,
             late_share=self.late_share,
             sources=self.sources,
+            samples_dealt=self.dealt,
         )
 
 
