@@ -47,6 +47,6 @@ The signal is a worker's first success, and not its arrival. Plain DiLoCo settle
 ## Cost
 
 A fatal sample costs the workers that it did, and then one more for each halving and one for the second proof, if they are replaced. In a lab with one worker that was 8 deaths for a batch of 8.
-A sample that is never finite takes three more failed steps for each halving below four, and for the second proof. Parked batches have no bound, since one would skip sound samples, so [a run of many epochs slows down](bugs/owed-batches-pile-up.md).
+A sample that is never finite takes three more failed steps for each halving below four, and for the second proof. Parked batches have no bound, since one would skip sound samples, so [those of ended epochs are kept where no step reads them](bugs/owed-batches-pile-up.md).
 
 `python -m tests.outer.bad_data_stories A B` plays mixtures with labs and leases through fatal, unreadable and spoiling samples, outages, broken workers, pauses, skips and changed settings. Each sample must reach each weight once or be counted, and only a bad one may be given up.

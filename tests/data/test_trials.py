@@ -210,3 +210,19 @@ def test_two_bad_fillers_in_a_row_convict_no_sound_sample(word):
     fleet.finish(fate)
     left = map(fleet.sampler.order.samples, fleet.sampler.open_pool().take_all())
     assert len(bad) == 4 and 41 in {index for *_, index in fleet.seen}.union(*left)
+
+
+@pytest.mark.parametrize("is_mixture", [False, True])
+@pytest.mark.parametrize("word", ["dies", "nan"])
+def test_the_batches_that_each_step_reads_do_not_grow_with_the_epochs(word, is_mixture):
+    def sampler():
+        sources = {"data": Source(80), "other": Source(20)}
+        return Sampler(sources if is_mixture else 80, 4, epochs=40)
+
+    fleet, fate = Fleet(sampler(), "abcdef", held=1, replaces=False), on(word, ("data", 7))
+    while fleet.sampler.epoch < 35:
+        fleet.play(fate)
+    assert len(fleet.sampler.state["quarantine"]) < 15
+    assert fleet.sampler.owed + fleet.sampler.skipped >= 35
+    used, skipped, owed = fleet.restored(sampler(), "xyz").finish()
+    assert used + skipped + owed == 40 * fleet.sampler.length and (word == "nan" or not owed)

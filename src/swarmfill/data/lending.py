@@ -71,7 +71,7 @@ class Lender:
     def used(self) -> int:
         """How many samples have been trained on or given up, in all epochs."""
         state = dict(self._sampler.state)
-        waiting = (*state["returned"], *state["quarantine"], *state["aside"])
+        waiting = (*state["returned"], *state["quarantine"], *state["aside"], *state["dormant"])
         ahead: int = sum(map(spans.samples_in, waiting)) + state["lent"]
         return max(dealt_in(state) - ahead, 0)
 

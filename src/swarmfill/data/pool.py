@@ -14,10 +14,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from swarmfill.data import aside, quarantine, spans, standing
 from swarmfill.data.catalog import STREAM_SPACE
+from swarmfill.data.dormant import Dormant
 from swarmfill.data.quarantine import Health
 from swarmfill.data.reserves import Reserves
 from swarmfill.data.spans import Parked, Record, Span
@@ -39,8 +41,8 @@ class BatchPool:
     """One step's view of a sampler's `state`, which changes only in `commit`.
 
     A step reads the whole quarantine, which holds only batches with a record and those that wait
-    for them. Of the other returned batches it reads only those that it deals. Where a rule speaks
-    of a batch's epoch, that is its lap: see `order`.
+    for them, but for the `dormant`. Of the other returned batches it reads only those that it
+    deals. Where a rule speaks of a batch's epoch, that is its lap: see `order`.
     """
 
     def __init__(self, state: dict[str, Any], dropped: int = 0) -> None:
@@ -54,6 +56,7 @@ class BatchPool:
         self.banned = frozenset[int](state["fatal"])
         """The samples that are out for the rest of the run."""
         self.quarantine = [spans.from_text(text) for text in state["quarantine"]]
+        self.dormant = Dormant(state, self.order)
         self.balance: str = state["balance"]
         self.lead: int = state["lead"]
         self._passed_over: int = state["passed_over"]
@@ -94,18 +97,20 @@ class BatchPool:
         if supply.has_new_phases:
             texts = itertools.chain(*returned, *self._aside)
             others = (*map(spans.from_text, texts), *self.quarantine, *lent)
-            supply.keep_only([*plain.tolist(), *(span.start for span in others)])
+            resting = map(spans.turn_of, self.dormant.texts)
+            supply.keep_only([*plain.tolist(), *resting, *(span.start for span in others)])
+        if self.dormant.texts or any(span.record.owed for span in self.quarantine):
+            self._note_dangerous(lent)
+            self._rest()
         waiting, retried = (
             [span for span in each if span.record.owed and self.order.exists(span.start)]
             for each in (self.quarantine, lent)
         )
-        if waiting:
-            self._note_dangerous(lent)
         before, awaited = dict(self._state), supply.awaited
-        may_owe = bool(waiting) or len(awaited) < len(supply.streams)
+        may_owe = bool(waiting or self.dormant.texts) or len(awaited) < len(supply.streams)
         coming = (*retried, *itertools.filterfalse(self._is_kept_back, waiting))
         self._state.update(
-            {**supply.saved(), **leases},
+            {**supply.saved(), **self.dormant.saved(), **leases},
             steps=self.step,
             batch_size=supply.batch_size,
             returned=list(itertools.chain(*returned)),
@@ -117,7 +122,7 @@ class BatchPool:
             reserves=self.reserves.saved(),
             lead=self.lead,
             passed_over=self._passed_over,
-            owed=sum(len(self.order.samples(span)) for span in (*waiting, *retried)),
+            owed=self.dormant.samples + sum(map(self.order.count, (*waiting, *retried))),
             retrying=any(self.stream_of(span) in awaited for span in coming),
             health=self.health.saved(),
             fatal=sorted(self.banned),
@@ -130,6 +135,32 @@ class BatchPool:
                 "bad. They are in `sampler.owed`, and a restore with two workers tries them again.",
                 standing.owed(self._state),
             )
+
+    def _rest(self) -> None:
+        """Moves batches between the quarantine and the dormant ones."""
+        barring = self._dangerous if self._alone else self._stuck
+        facts = sorted((span.start, self.order.suspects(span)) for span in barring)
+        has_fresh = list(map(self.has_fresh, self.supply.streams))
+        cause = xxhash.xxh32_intdigest(repr((self._alone, has_fresh, facts)).encode())
+        if cause != self.dormant.cause:
+            self.quarantine += self.dormant.take_all()
+        self.dormant.cause, awake, self.quarantine = cause, self.quarantine, []
+        for span in awake:
+            (self.dormant.add if self._may_rest(span) else self.quarantine.append)(span)
+
+    def _may_rest(self, span: Span) -> bool:
+        record, stream = span.record, self.stream_of(span)
+        if not record.owed or record.lost or record.missing or record.spared:
+            return False
+        if not (self.has_fresh(stream) and self.is_pressing(span)):
+            return False
+        if record.parked in (Parked.SPARE, Parked.FOR_ITS_FILLERS):
+            return not self._is_alike(span, self.supply.nexts[stream])
+        return record.parked in (Parked.NO, Parked.FOR_A_RESTORE) and self._is_kept_back(span)
+
+    def rouse(self, span: Span) -> None:
+        """Brings the dormant batches of its epoch into the quarantine, for this step."""
+        self.quarantine += self.dormant.take_lap(span.start)
 
     def _return_from_aside(self, stream: int) -> None:
         texts, dues = self._aside[stream], [0.0] * len(self._aside[stream])
@@ -175,7 +206,8 @@ class BatchPool:
         """By stream, how many samples have been handed out, and have not come back."""
         pairs = zip(self.supply.nexts, self.supply.reserved, strict=True)
         found = [position % STREAM_SPACE - reserved for position, reserved in pairs]
-        for stream, texts in enumerate(zip(self._returned, self._aside, strict=True)):
+        resting = self._by_stream(self.dormant.texts)
+        for stream, texts in enumerate(zip(self._returned, self._aside, resting, strict=True)):
             found[stream] -= sum(map(spans.samples_in, itertools.chain(*texts)))
         for stream, own in enumerate(self.by_stream(self.quarantine)):
             found[stream] -= sum(span.size * span.count for span in own)
@@ -327,6 +359,7 @@ class BatchPool:
 
         The caller must `put` back what it does not use.
         """
+        self.rouse(home)
         while taken := (
             self._take_parked(home, Parked.REST, Parked.SPARE)
             or self._take_alike(home)
@@ -421,6 +454,7 @@ class BatchPool:
         """Takes out every batch that is not fresh."""
         texts = itertools.chain(*self._returned, *self._aside)
         found, self.quarantine = [*map(spans.from_text, texts), *self.quarantine], []
+        found += self.dormant.take_all()
         self._returned, self._aside = self._by_stream([]), self._by_stream([])
         return found
 
@@ -566,6 +600,7 @@ class BatchPool:
         def is_alike(span: Span) -> bool:
             return (self.epoch_of(span), span.carried) == (self.epoch_of(batch), batch.carried)
 
+        self.rouse(batch)
         for at, span in enumerate(self.quarantine):
             only = (*span.record.only, *samples)
             is_plain = span.record.only and span.record == Record(only=span.record.only, owed=True)

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from swarmfill.data import balance, ledger, old_samplers, parts, revising, sources, untried
+from swarmfill.data import balance, dormant, ledger, old_samplers, parts, revising, sources, untried
 from swarmfill.data.pool import BatchPool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.spans import Parked, Record, Span, trimmed
@@ -56,6 +56,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "reserved": [],  # How many samples each of those holds.
         "balance": "",  # Each stream's `Tally`.
         "aside": [],  # Spans that wait for the end of a source's epoch, as text and in order.
+        **dormant.none(),
         "parts": [],  # The cuts of a streaming model that the spans' `carried` refer to, as text.
         "owed": 0,  # How many samples are parked, or were kept from the last worker.
         "retrying": False,  # Some of those can be dealt, or have been.
@@ -89,7 +90,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
 def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
         later = {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}}
-        return later | {"untried": "", "last_skip": 0} | copied(saved)
+        return later | {"untried": "", "last_skip": 0} | dormant.none() | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (
@@ -147,7 +148,7 @@ def resumed(
         _put_in_size(moved, pool, state["batch_size"])
         pool.commit()
     pool = BatchPool(state)
-    pool.quarantine = list(map(_due, pool.quarantine))
+    pool.quarantine = list(map(_due, (*pool.quarantine, *pool.dormant.take_all())))
     if (size := state["batch_size"]) != old_size:
         pool.banned = frozenset()  # They may only have been too many for the memory.
         _put_in_size([*pool.take_all(), *_before_scraps(pool.supply)], pool, size)

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from swarmfill.data import catalog, phases, sources
+from swarmfill.data import catalog, dormant, phases, sources
 from swarmfill.data.catalog import MOST_STREAMS, STREAM_SPACE, Catalog, Kept
 from swarmfill.data.order import SampleOrder
 from swarmfill.data.phases import Phase
@@ -73,7 +73,7 @@ def void(state: dict[str, Any]) -> tuple[BatchPool, list[Span]]:
         unfit = _misplaced(phase, kept)
         leaving[phase.start] = {slot for slot in unfit if not kept.sources[slot].dropped}
         texts.append(replace(phase, void=tuple(sorted({*phase.void, *unfit}))).to_text())
-    state |= {"phases": texts, "returned": [], "quarantine": [], "aside": []}
+    state |= {"phases": texts, "returned": [], "quarantine": [], "aside": []} | dormant.none()
     moved = _move(state, [piece for span in unused for piece in _pieces(span, before, leaving)])
     pool = BatchPool(state)
     lost = sum(map(before.count, unused)) - sum(map(pool.order.count, (*unused, *moved)))

@@ -68,8 +68,11 @@ class Trials:
     def settled(self, batch: Span, is_sound: bool) -> None:
         """It was trained on, or has failed enough. It may have the fillers of a sole suspect."""
         pool = self._pool
+        if not batch.record.only:
+            return
+        pool.rouse(batch)
         waiting = (s for s in pool.quarantine if s.record.parked == Parked.FOR_ITS_FILLERS)
-        for span in list(waiting) if batch.record.only else ():
+        for span in list(waiting):
             record = span.record
             tried = pool.order.samples(batch) if is_sound else pool.order.suspects(batch)
             if (left := tuple(_without(record.control, tried))) == record.control:
@@ -209,6 +212,7 @@ class Trials:
         """Makes batches of these and of the lap's spare samples. Too few for one stay spare."""
         pool, size, least = self._pool, self._pool.supply.batch_size, self._least
         left, lap = list(samples), pool.epoch_of(home)
+        pool.rouse(home)
         for spare in [each for each in pool.quarantine if each.is_spare] if left else ():
             if pool.epoch_of(spare) == lap:
                 pool.quarantine.remove(spare)
