@@ -251,7 +251,9 @@ class Worker:
 
     def _meter(self, tokens: float) -> None:
         self.core.controls.meter.used = self._training.used
-        if (sampler := self._training.sampler) and sampler.state["sources"]:
+        sampler = self._training.sampler
+        self.core.controls.meter.dealt = sampler.dealt if sampler else None
+        if sampler and sampler.state["sources"]:
             self.core.controls.meter.sources = self._watch.read(
                 time.monotonic(), sampler, self.rank
             )
