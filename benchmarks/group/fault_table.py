@@ -101,6 +101,23 @@ def stop_and_go(world: World) -> list[str]:
     return [name]
 
 
+def bursts(world: World, names: list[str]) -> list[str]:
+    """At any time two of these are in a burst of about 4 s, and run for a fifth of it."""
+    chance, free = random.Random(3), [*names]
+
+    def stop(name: str, until: float) -> None:
+        if world.timeline.now > until:
+            free.append(name)
+            free.remove(name := chance.choice(free))
+            until = world.timeline.now + chance.uniform(2, 6)
+        world.pause(name, for_s := chance.uniform(0.4, 1.2))
+        world.timeline.later(for_s + chance.uniform(0.1, 0.3), stop, name, until)
+
+    for _ in range(2):
+        stop(free.pop(), 0.0)
+    return names
+
+
 def thin_uplink(world: World) -> list[str]:
     """One worker can send only a third of what it offers."""
     world.network.up_gbps[name := victim(world)] = needed_gbps(world) / 3
@@ -233,6 +250,8 @@ FAULTS: dict[str, Callable[[World], list[str]]] = {
     "black-hole": black_hole,
     "black-hole-into": black_hole_into,
     "stop-and-go": stop_and_go,
+    "wandering-stops": lambda world: bursts(world, [*world.workers][2:]),
+    "fixed-stops": lambda world: bursts(world, [*world.workers][2:5]),
     "thin-uplink": thin_uplink,
     "slow": slow,
     "slow+death": lambda world: then_death(world, slow(world)),

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from swarmfill.group.stops import Stops
+
 _LONGEST_TICK_S = 0.25
 _SLEEP_S = 1.0
 _MAX_ALLOWANCE_S = 4.0
@@ -19,6 +21,9 @@ class Clock:
         """Added to timeouts after this machine has lagged, since its neighbors may lag too."""
         self.woke_at: float | None = None
         """When it last came out of a pause in which the others may have gone on without it."""
+        self.paused_s = 0.0
+        """All the time that it has left out."""
+        self.stops = Stops()
         self._outside: float | None = None
 
     def advance(self, outside: float) -> None:
@@ -30,6 +35,8 @@ class Clock:
         if passed > _LONGEST_TICK_S:
             lag_s = min(2 * (passed - _LONGEST_TICK_S), _ONE_LAG_S)
             self.allowance_s = min(self.allowance_s + lag_s, _MAX_ALLOWANCE_S)
+            self.stops.stopped(passed, self.now)
+            self.paused_s += passed - _LONGEST_TICK_S
             passed = _LONGEST_TICK_S
         elif self.allowance_s and passed > 0:
             self.allowance_s = max(0.0, self.allowance_s - passed * _FORGET_S_PER_S)

@@ -29,6 +29,7 @@ from swarmfill.group.log.records import (
     Text,
     View,
 )
+from swarmfill.group.stops import Running
 from swarmfill.group.tree import MAX_TREES
 from swarmfill.roots import Lineage
 from swarmfill.roots.table import PartRoots
@@ -325,6 +326,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """Sent upward: the slowest links at or below the sender."""
     late_edges: Annotated[tuple[LateEdge, ...], msgspec.Meta(max_length=MAX_LATE_EDGES)] = ()
     """Sent upward: those that begin at or below the sender."""
+    fitful: Annotated[dict[Text, Running], msgspec.Meta(max_length=MAX_MEMBERS)] = {}
+    """The sender unless it runs steadily, and upward also such members below it."""
 
 
 class Heartbeat(Message, frozen=True):

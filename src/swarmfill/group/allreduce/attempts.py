@@ -110,6 +110,13 @@ class Attempts:
         """The leader has stopped waiting for this member, so nobody else should."""
         return bool(self._context.bypassed & self._context.topology.mask(name))
 
+    def counts_on(self, name: str) -> bool:
+        """The sum has begun with that member, and the trainers go on meanwhile."""
+        plan, mask = self.plan, self._context.topology.mask(name)
+        return bool(
+            plan and plan.needed_rate and mask & int.from_bytes(plan.contributors, "little")
+        )
+
     def offered(self) -> None:
         """The round's update has been proposed, and this worker does not hold it."""
         self._offered_at = min(self._offered_at, self._context.clock.now)

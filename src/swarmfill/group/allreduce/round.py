@@ -327,9 +327,15 @@ class Round:
         context = self._context
         if self.attempts.leaves_out(child):
             return False
-        if context.resting or self.attempts.leaves_out(context.me.name):
+        me = context.me.name
+        is_fitful = context.is_fitful(me) and not context.is_relayed(me)
+        if context.resting or self.attempts.leaves_out(me) or is_fitful:
             return False  # Its children send their parts straight to the leader.
-        if child in self._arrived or not context.relies_on(child):
+        if child in self._arrived:
+            return False
+        if self.attempts.counts_on(child) and context.may_wake(child):
+            return True  # A new link to the leader would take it several spells of running.
+        if not context.relies_on(child):
             return False
         return not context.lagging(child) or self._has_no_other_way(child)
 

@@ -17,7 +17,7 @@ from typing import Generic, Protocol, TypeVar
 from swarmfill.group.allreduce.stripes import Awaited, Circuit
 from swarmfill.group.exchange import Exchange
 
-_DEPTH = 5
+_DEPTH = 24
 """So many slots travel at once, or the step's if those are more. They cover the six hops, and
 further ones would only take the links from those that are needed first."""
 

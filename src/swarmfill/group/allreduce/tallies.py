@@ -118,7 +118,12 @@ class Tallies:
                 hop, senders, still, at_s, behind = report
                 named = self._named(senders, awaited), self._named(still, awaited)
                 lacks[view.slots[rank]] = Lack(hop, *named, at_s, behind)
+        # What a member that stops and goes last said may be stale, and so may what others say of it.
+        owing = {name for lack in lacks.values() for name in lack.senders}
+        fitful = (context.fitful((*direct, *context.children())).keys() - {me}) & {*lacks, *owing}
+        lacks = {name: lack for name, lack in lacks.items() if name not in fitful}
         quiet_names = {view.slots[rank] for rank in bits.ranks(quiet & awaited)} - lacks.keys()
+        quiet_names |= fitful
         unreported = {view.slots[n] for n in bits.ranks(awaited & ~attempts.holders)} - lacks.keys()
         trailing = (name for name, lack in lacks.items() if lack.behind)
         below_late = (context.topology.subtree(name) for name in {*quiet_names, *late, *trailing})

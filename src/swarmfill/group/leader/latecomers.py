@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from swarmfill.group.context import Context
 from swarmfill.group.events import Stage
+from swarmfill.group.stops import Running
 
 _MISSES, _DELAYS = 2, 3
 """A member is named once so many steps have gone without it, or so many in a row have waited."""
@@ -223,6 +224,8 @@ class Latecomers:
 
     def _keeps_up(self, name: str) -> bool:
         context = self._context
+        if context.running(name) is Running.STARVED and self._is_overlapped:
+            return False
         if name == context.me.name:
             return True
         if context.is_relayed(name):  # Only a trial can tell, once it has had the time.

@@ -17,10 +17,10 @@ from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context
 from swarmfill.group.events import MAX_DEPOSITS
 from swarmfill.group.exchange import SERIES_S
-from swarmfill.group.log.records import SEASONING_STEPS, Member, View
+from swarmfill.group.log.records import Member, View
 from swarmfill.group.messages import StripePlan
 
-_AHEAD_SLOTS, _AHEAD_BYTES = 10, 256 << 20
+_AHEAD_SLOTS, _AHEAD_BYTES = 12, 256 << 20
 
 
 def _slots_ahead(offer_bytes: int, count: int) -> int:
@@ -94,6 +94,8 @@ class Lookahead:
         roles = _Roles.of(self._context.view, plan)
         if self._last and self._follows(plan, self._last[0]) and roles.keeps(self._last[1]):
             plan = self._continued(plan, self._last[0], roles.givers - self._last[1].givers)
+        if plan.is_hopeful and not plan.began:
+            plan = replace(plan, ahead=_slots_ahead(plan.offer_bytes, len(plan.slots)))
         self._last, self._ended_at = (plan, roles), None
         return plan
 
@@ -106,9 +108,8 @@ class Lookahead:
         return bool(is_recent) and last.slots.stop == plan.first_slot
 
     def _continued(self, plan: StripePlan, last: StripePlan, new: frozenset[Member]) -> StripePlan:
-        view, opened = self._context.view, last.open_slots.stop
-        are_newcomers = all(view.ranked[each.name] == view.step + SEASONING_STEPS for each in new)
-        if new and not (self._is_behind and are_newcomers):
+        opened = last.open_slots.stop
+        if new and not (self._is_behind and last.round < plan.round):
             return plan
         starts = {name: slot for name, slot in last.starts.items() if slot > plan.first_slot}
         starts |= dict.fromkeys(sorted(each.name for each in new), opened)

@@ -206,6 +206,7 @@ class Heartbeats:
             late_edges=crossings.report(context, map(context.peer, shared.children))
             if upward
             else (),
+            fitful=context.fitful(shared.children if upward else ()),
         )
 
     def _send(self, peer: Peer, state: PeerState, gossip: Gossip | None) -> None:
