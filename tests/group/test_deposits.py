@@ -74,8 +74,10 @@ def test_an_owner_ends_up_with_its_stripes_whichever_manifests_are_lost_or_late(
         held.put(Deposit(chance.randrange(32), 1.0, payload, ticket=ticket))
         if chance.random() < 0.2:
             owned = chance.sample(range(8), chance.randint(1, 8))
-        dispatch = Dispatch(b"run", me, Routes(32, 4, {}, False), held.deposits(None))
-        sent += consignment.update(dispatch, owned)[0]
+        dispatch = Dispatch(
+            b"run", me, Routes(32, 4, {me: owned} if owned else {}, False), held.deposits(None)
+        )
+        sent += consignment.update(dispatch, me)[0]
         depot.check(consignment.manifest, 4, 32)
         told.append(consignment.manifest)
         stock.relist(chance.choice(told[-4:]))

@@ -132,7 +132,7 @@ def flip_in_waiting_rows(monkeypatch, flip):
 
     def added(job, stripes):
         for name in job.exchange.duties[stripes[0]].feeders:
-            flip(job.staging[job._wiring.places[stripes[0], name] :])
+            flip(job.staging[job._wiring.layout(job.slot).places[stripes[0], name] :])
         add(job, stripes)
 
     monkeypatch.setattr(SumJob, "add", added)

@@ -52,7 +52,7 @@ class Exchange(NamedTuple):
     plan: StripePlan
     reduction: Reduction
     duties: tuple[Duty, ...]
-    """In the sum of each of the plan's slots."""
+    """In the sum of each slot that has none of the `earlier`."""
     contribution: Contribute | None
     members: dict[str, Member]
     peers: dict[str, Member]
@@ -69,6 +69,14 @@ class Exchange(NamedTuple):
     """Its trainer has yet to commit."""
     tight: frozenset[str] = frozenset()
     """Those that own nothing, and whose links have little room."""
+    earlier: tuple[tuple[int, tuple[Duty, ...]], ...] = ()
+    """Its duties under each of the plan's earlier deals, with the slot at which that stops."""
+
+    def duties_in(self, slot: int) -> tuple[Duty, ...]:
+        return next((duties for stop, duties in self.earlier if slot < stop), self.duties)
+
+    def for_slot(self, slot: int) -> Exchange:
+        return self._replace(duties=self.duties_in(slot), earlier=()) if self.earlier else self
 
     def is_same_sum(self, other: Exchange) -> bool:
         return (self.run, self.me, self.plan) == (other.run, other.me, other.plan)
@@ -92,6 +100,19 @@ class Routes(NamedTuple):
     owners: Mapping[Member, tuple[int, ...]]
     """With the stripes that each takes, those with the most first."""
     is_owner: bool
+    earlier: tuple[tuple[int, Mapping[Member, tuple[int, ...]]], ...] = ()
+    """The `owners` under each earlier deal, with the slot at which that stops."""
+
+    @property
+    def takers(self) -> dict[Member, int]:
+        """The owners under any deal, with the most stripes that each takes."""
+        found = dict[Member, int]()
+        for owners in (*(each for _, each in self.earlier), self.owners):
+            found |= {to: max(len(own), found.get(to, 0)) for to, own in owners.items()}
+        return found
+
+    def taken(self, by: Member, slot: int) -> tuple[int, ...]:
+        return next((each for stop, each in self.earlier if slot < stop), self.owners).get(by, ())
 
 
 class Dispatch(NamedTuple):

@@ -42,6 +42,8 @@ MAX_LISTED = 512
 MAX_NAMED_LEARNERS = 256
 """The most learners that one heartbeat names."""
 MAX_DIGESTS = 4
+MAX_DEALS = 3
+"""Beside its own, so many earlier ones may be open in a plan."""
 MAX_STRIPES = 2048
 """Of one gradient or offer."""
 MAX_CRATES = 32 * MAX_DEPOSITS
@@ -102,6 +104,17 @@ class CellPlan(msgspec.Struct, frozen=True, array_like=True):
     """The ranks that own nothing, and send to these owners."""
 
 
+class Deal(msgspec.Struct, frozen=True, array_like=True):
+    """The roles that some slots were opened with, as `StripePlan` has them."""
+
+    stop: Count
+    """The first slot of the next deal."""
+    shares: bytes
+    cells: tuple[CellPlan, ...]
+    remote: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_TREES)]
+    via: Relays
+
+
 class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """One attempt at a round's sum in stripes."""
 
@@ -145,6 +158,13 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The round and the attempt of the first plan in its series, unless it is that one."""
     starts: Annotated[dict[Text, Count], msgspec.Meta(max_length=MAX_MEMBERS)] = {}
     """The first slot in which each newcomer's offer is added. It must leave earlier ones empty."""
+    earlier: Annotated[tuple[Deal, ...], msgspec.Meta(max_length=MAX_DEALS)] = ()
+    """The open slots keep these, in order. The plan's own roles are for the slots after them."""
+
+    def dealt(self, deal: Deal) -> StripePlan:
+        """As if it had only that deal."""
+        roles = {"shares": deal.shares, "cells": deal.cells, "remote": deal.remote, "via": deal.via}
+        return msgspec.structs.replace(self, earlier=(), **roles)
 
     @property
     def series(self) -> tuple[int, Attempt]:

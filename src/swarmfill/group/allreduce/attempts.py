@@ -12,6 +12,7 @@ See journal/offers-travel-once.md.
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -152,14 +153,19 @@ class Attempts:
         receivers = bits.unpack(plan.receivers, len(view.slots))
         for ranks in plan.unfit, plan.renewed, plan.unawaited:
             bits.unpack(ranks, len(view.slots))
-        layout = stripes.layout(view, plan)
-        nested = contributors and not contributors & ~receivers and plan.leader in layout.homes
-        nested = nested and (not any(plan.shares) or layout.loses_nothing)
-        nested = nested and max(len(plan.shares), len(plan.rates)) <= len(view.slots)
+        nested = contributors and not contributors & ~receivers
+        deals = (plan, *map(plan.dealt, plan.earlier))
+        for each in deals:
+            layout = stripes.layout(view, each)
+            nested = nested and plan.leader in layout.homes
+            nested = nested and (not any(each.shares) or layout.loses_nothing)
+            nested = nested and max(len(each.shares), len(plan.rates)) <= len(view.slots)
         offers, rest = divmod(plan.length, plan.offer_bytes or plan.length or 1)
         is_cut = not (rest or plan.length % view.unit_bytes or plan.offer_bytes % view.unit_bytes)
         is_cut &= offers + plan.ahead <= MAX_DEPOSITS and (plan.is_hopeful or not plan.ahead)
         is_cut &= bool(plan.offer_bytes) or not (plan.first_slot or plan.began or plan.is_hopeful)
+        is_cut &= bool(plan.began or not plan.earlier)
+        is_cut = is_cut and len({stripes.stripe_bytes(view, each) for each in deals}) == 1
         if not (nested and is_cut and view.is_striped(plan.length)):
             raise ProtocolError("a plan's members or length are impossible")
 
@@ -189,7 +195,7 @@ class Attempts:
         self._started_at = self._moved_at = context.clock.now
         self._holds_another, self._link_s = False, 0.0
         if plan.cells and any(plan.shares):
-            context.last_plan = plan, view.slots
+            context.last_plan, context.planned_in = (plan, view.slots), view
         self.receivers = int.from_bytes(plan.receivers, "little")
         context.bypassed = int.from_bytes(plan.unawaited, "little")
         mask = context.topology.mask(me) if context.ranked else 0
@@ -219,8 +225,11 @@ class Attempts:
 
     def _exchange_for(self, plan: StripePlan, contribution: Contribute | None) -> Exchange:
         view, me = self._context.view, self._context.me
-        duties = self.exchange.duties if self.exchange else stripes.duties(view, plan, me.name)
-        names = {name for duty in duties for name in (duty.parent, *duty.followers)}
+        known = self.exchange
+        duties = known.duties if known else stripes.duties(view, plan, me.name)
+        earlier = known.earlier if known else stripes.earlier_duties(view, plan, me.name)
+        every = itertools.chain(duties, *(each for _, each in earlier))
+        names = {name for duty in every for name in (duty.parent, *duty.followers)}
         peers = {name: member for name, member in view.members.items() if name in names}
         owners = frozenset(stripes.owners(view, plan))
         renewed = stripes.names_in(view, plan.renewed)
@@ -232,6 +241,7 @@ class Attempts:
             view.lift,
             self._awaits_gradient,
             frozenset(_tight(view, plan, {me.name, *peers} - owners)),
+            earlier,
         )
 
     def advanced(self, exchange: Exchange, headway: Headway) -> None:

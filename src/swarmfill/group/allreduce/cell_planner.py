@@ -36,6 +36,7 @@ class CellPlanner:
         self._considered = {name for cell in self._cells for name in cell.members}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
         self._rates = dict(rates)
+        self._may_relieve = True
         self.needed_rate = 0.0
         """The bytes a second in which training makes updates, if it does not wait for the sums."""
         self._strains_s: dict[str, float] = {}
@@ -49,8 +50,10 @@ class CellPlanner:
         candidates: Collection[str],
         rates: Mapping[str, float],
         now: float = math.inf,
+        may_relieve: bool = True,
     ) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
+        self._may_relieve = may_relieve
         basis = view.slots, view.trees, {*candidates}, dict(rates)
         if not self._last or self._last[0] != basis or self._strains_s:
             self._last = basis, self._plan_anew(view, candidates, rates, now)
@@ -70,7 +73,7 @@ class CellPlanner:
         if not able:
             return b"", ()
         if self.needed_rate:
-            self._follow_members(view, regions)
+            self._cells = cells.follow(self._cells, view.slots, view.trees)
             self._revise(SteadyDeal(view, able, rates, self.needed_rate), now)
         elif self._is_outdated(view, able, rates):
             dealt = stripes.shares(view, able, rates)
@@ -80,7 +83,7 @@ class CellPlanner:
             self._cells = cells.deal(shares, view.slots, regions, self._cells)
             self._considered, self._rates = set(), dict(rates)
         self._considered = (self._considered | able).intersection(view.slots)
-        self._follow_members(view, regions)
+        self._cells = cells.follow(self._cells, view.slots, view.trees)
         seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
@@ -94,7 +97,7 @@ class CellPlanner:
         }
         recent = sum(now - at < _RELUCTANT_S for at in self._dealt_at)
         is_due = max(self._strains_s.values(), default=0.0) >= _DEAL_S * _RELUCTANCE**recent
-        before, self._cells = self._cells, deal.revise(self._cells, is_due)
+        before, self._cells = self._cells, deal.revise(self._cells, is_due and self._may_relieve)
         if [cell.seats for cell in before] != [cell.seats for cell in self._cells]:
             self._strains_s = {}
             self._dealt_at.append(now)
@@ -114,20 +117,6 @@ class CellPlanner:
             dealt = zip(view.slots, stripes.shares(view, able, rates), strict=True)
             return any(share and name in newcomers for name, share in dealt)
         return False
-
-    def _follow_members(self, view: View, regions: Mapping[str, str]) -> None:
-        """Those who have lost their ranks leave their cells, and those who have got one enter."""
-        ranked = {*view.slots}
-        staying = [
-            cell._replace(
-                seats=tuple(name if name in ranked else "" for name in cell.seats),
-                others=tuple(name for name in cell.others if name in ranked),
-            )
-            for cell in self._cells
-        ]
-        placed = {name for cell in staying for name in cell.members}
-        new = {name: regions.get(name, "") for name in view.slots if name not in placed}
-        self._cells = cells.add(staying, new) if staying else ()
 
 
 def _vacant(cell: cells.Cell, able: Collection[str]) -> float:

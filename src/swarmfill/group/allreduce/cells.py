@@ -121,6 +121,23 @@ def add(cells: Sequence[Cell], regions: Mapping[str, str]) -> tuple[Cell, ...]:
     return tuple(grown)
 
 
+def follow(
+    cells: Sequence[Cell], slots: Sequence[str], trees: Mapping[str, Sequence[str]]
+) -> tuple[Cell, ...]:
+    """Those who have lost their ranks leave their cells, and those who have got one enter."""
+    ranked, regions = {*slots}, {name: region for region in trees for name in trees[region]}
+    staying = [
+        cell._replace(
+            seats=tuple(name if name in ranked else "" for name in cell.seats),
+            others=tuple(name for name in cell.others if name in ranked),
+        )
+        for cell in cells
+    ]
+    placed = {name for cell in staying for name in cell.members}
+    new = {name: regions.get(name, "") for name in slots if name not in placed}
+    return add(staying, new) if staying else ()
+
+
 def move_on(
     cells: Sequence[Cell], name: str, trees: Mapping[str, Sequence[str]]
 ) -> tuple[Cell, ...]:

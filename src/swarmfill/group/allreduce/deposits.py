@@ -9,10 +9,11 @@ from __future__ import annotations
 
 import itertools
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from swarmfill.group.events import Contribute, Shipped
 from swarmfill.group.exchange import Dispatch, Routes
+from swarmfill.group.log.records import Member
 from swarmfill.group.messages import MAX_CRATES, Crate, Manifest, StripePlan
 
 
@@ -32,12 +33,12 @@ class Consignment:
         self.manifest = Manifest(key, 0, (), {})
         self._sinks = itertools.count(1)
 
-    def update(self, dispatch: Dispatch, stripes: Iterable[int]) -> tuple[list[Crate], bool]:
+    def update(self, dispatch: Dispatch, to: Member) -> tuple[list[Crate], bool]:
         """Returns the crates to send, and whether the owner must hear of the new manifest at once.
 
         It keeps stripes that it no longer owns, since a later plan may give them back.
         """
-        before, routes, wanted = self.manifest, dispatch.routes, {*stripes}
+        before, routes, wanted = self.manifest, dispatch.routes, to in dispatch.routes.takers
         deposits = [each for each in dispatch.deposits if len(each.payload) == routes.offer_bytes]
         sent = {each.ticket: set[int]() for each in deposits if wanted}
         kept = [c for c in before.crates if c.ticket in sent and _is_cut_by(c, routes)]
@@ -48,7 +49,7 @@ class Consignment:
         new = [
             Crate(next(self._sinks), each.ticket, each.weight, *cut, tuple(sorted(lacking)))
             for each in deposits
-            if (lacking := wanted.difference(sent.get(each.ticket, ())))
+            if (lacking := {*routes.taken(to, each.slot)}.difference(sent.get(each.ticket, ())))
         ]
         certain = (each for each in deposits if each.is_sure or each.slot < dispatch.settled)
         sure = {each.slot: each.ticket for each in certain if wanted}

@@ -1,8 +1,9 @@
 """The sums that a member has open: one for each slot, which may be ahead of the log.
 
-Plans with the same roles, each for the slots after those of the last, form a series. A slot's sum
-belongs to the series and not to a step. So it goes on while earlier steps are decided and applied,
-and a step only gathers the totals of its slots. See journal/sums-ahead-of-the-log.md.
+Plans form a series while each is for the slots after those of the last, and leaves the open slots
+the roles that they began with. A slot's sum belongs to the series and not to a step. So it goes on
+while earlier steps are decided and applied, and a step only gathers the totals of its slots.
+See journal/sums-ahead-of-the-log.md and journal/fixed-roles.md.
 
 Nothing is safe or unsafe here. The leader checks a step's total against its commits, however long
 ago its slots were summed.
@@ -15,11 +16,13 @@ from collections.abc import Callable, Iterator
 from typing import Generic, Protocol, TypeVar
 
 from swarmfill.group.allreduce.stripes import Awaited, Circuit
-from swarmfill.group.exchange import Exchange
+from swarmfill.group.exchange import Duty, Exchange
 
 _DEPTH = 24
 """So many slots travel at once, or the step's if those are more. They cover the six hops, and
 further ones would only take the links from those that are needed first."""
+
+_Duties = tuple[Duty, ...]
 
 
 class Job(Protocol):
@@ -40,17 +43,23 @@ class Series(Generic[J]):
     def goes_on_in(self, exchange: Exchange) -> bool:
         last, plan = self.exchange, exchange.plan
         is_same = (last.run, last.me, last.plan.series) == (exchange.run, exchange.me, plan.series)
-        is_alike = last.duties == exchange.duties or _trees(last) == _trees(exchange)
+        is_alike = all(_are_alike(*pair) for pair in self._duties(exchange).values())
         return is_same and is_alike and plan.first_slot >= last.plan.first_slot
 
     def follow(self, exchange: Exchange, begin: Callable[[int], J]) -> list[J]:
         """Opens the sums that its plan allows. Returns those that are over."""
-        before, duties = self.jobs, self.exchange.duties
-        for job in before.values() if duties != exchange.duties else ():
-            job.circuit.follow(exchange.duties)
+        before = self.jobs
+        for slot, (old, new) in self._duties(exchange).items():
+            if old != new:
+                before[slot].circuit.follow(new)
         self.exchange = exchange
         self.jobs = {n: before.pop(n, None) or begin(n) for n in exchange.plan.open_slots}
         return [*before.values()]
+
+    def _duties(self, exchange: Exchange) -> dict[int, tuple[_Duties, _Duties]]:
+        """For each sum that would go on: as they are, and as that exchange has them."""
+        slots = (slot for slot in self.jobs if slot in exchange.plan.open_slots)
+        return {slot: (self.exchange.duties_in(slot), exchange.duties_in(slot)) for slot in slots}
 
     @property
     def is_lasting(self) -> bool:
@@ -76,6 +85,10 @@ class Series(Generic[J]):
         return itertools.islice(unfinished, max(_DEPTH, len(self.exchange.plan.slots)))
 
 
-def _trees(exchange: Exchange) -> object:
-    """Its duties without the members that only deposit and receive."""
-    return [(*d[:3], {*d.feeders} - {*d.depositors}) for d in exchange.duties]
+def _are_alike(old: _Duties, new: _Duties) -> bool:
+    return old is new or _trees(old) == _trees(new)
+
+
+def _trees(duties: _Duties) -> object:
+    """Without the members that only deposit and receive."""
+    return [(*d[:3], {*d.feeders} - {*d.depositors}) for d in duties]

@@ -21,8 +21,8 @@ from swarmfill.group.allreduce import cells
 from swarmfill.group.allreduce.cells import Cell
 from swarmfill.group.allreduce.holdouts import Lack
 from swarmfill.group.exchange import Duty, Routes
-from swarmfill.group.log.records import View
-from swarmfill.group.messages import MAX_STRIPES, CellPlan, Hop, StripePlan
+from swarmfill.group.log.records import Member, View
+from swarmfill.group.messages import MAX_DEALS, MAX_STRIPES, CellPlan, Hop, StripePlan
 
 FEW = 4
 """So many members of a region may leave their sums to others, even in another region."""
@@ -180,20 +180,36 @@ def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
     return _duties(*roles, length, size, me, is_deposited=bool(plan.offer_bytes))
 
 
+def earlier_duties(
+    view: View, plan: StripePlan, me: str
+) -> tuple[tuple[int, tuple[Duty, ...]], ...]:
+    """As `Exchange` has them."""
+    return tuple((deal.stop, duties(view, plan.dealt(deal), me)) for deal in plan.earlier)
+
+
 def routes(view: View, plan: StripePlan, me: str) -> Routes:
+    own = duties(view, plan, me)
+    earlier = tuple((stop, _takers(view, each)) for stop, each in earlier_duties(view, plan, me))
+    is_owner = me in owners(view, plan)
+    return Routes(plan.offer_bytes, own[0].stop, _takers(view, own), is_owner, earlier)
+
+
+def _takers(view: View, own: Sequence[Duty]) -> dict[Member, tuple[int, ...]]:
     """A member deposits the stripes to which it adds nothing."""
-    own, taken = duties(view, plan, me), dict[str, list[int]]()
+    taken = dict[str, list[int]]()
     for stripe, duty in enumerate(own):
         if duty.parent in view.members and not duty.feeders:
             taken.setdefault(duty.parent, []).append(stripe)
     most_first = sorted(taken, key=lambda name: -len(taken[name]))
-    found = {view.members[name]: tuple(taken[name]) for name in most_first}
-    return Routes(plan.offer_bytes, own[0].stop, found, me in owners(view, plan))
+    return {view.members[name]: tuple(taken[name]) for name in most_first}
 
 
 def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
-    """Returns the plan's owners, each with its share."""
-    return layout(view, plan).owners
+    """Returns the owners under any of the plan's deals, each with its latest share."""
+    found = layout(view, plan).owners
+    for deal in reversed(plan.earlier):
+        found = {**layout(view, plan.dealt(deal)).owners, **found}
+    return found
 
 
 def layout(view: View, plan: StripePlan) -> StripeLayout:
@@ -203,7 +219,7 @@ def layout(view: View, plan: StripePlan) -> StripeLayout:
     return _layout(roles, view.slots, (*view.trees.items(),), (*plan.guests.items(),))
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=4 * MAX_DEALS)
 def _layout(
     plan: _Roles,
     slots: tuple[str, ...],

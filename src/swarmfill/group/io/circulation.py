@@ -48,7 +48,8 @@ class Circulation:
         def begin(slot: int) -> SumJob:
             own = update if len(plan.slots) == 1 and slot in plan.slots else None
             own = own or totals.take(plan.offer_bytes)
-            job = SumJob(exchange, slot, wiring, own, stagings.take(wiring.staging_bytes + 1))
+            staging = stagings.take(wiring.layout(slot).staging_bytes + 1)
+            job = SumJob(exchange.for_slot(slot), slot, wiring, own, staging)
             for sender in wiring.inbound:
                 job.expect(sender, self._bell)
             return job

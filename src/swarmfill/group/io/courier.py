@@ -47,7 +47,7 @@ class Courier:
 
     @property
     def busiest(self) -> list[Outbound]:
-        owners = self._dispatch.routes.owners if self._dispatch else ()
+        owners = self._dispatch.routes.takers if self._dispatch else ()
         return [self._routes[to].outbound for to in owners if to in self._routes]
 
     @property
@@ -106,16 +106,15 @@ class Courier:
     def _send(self) -> int:
         if not (dispatch := self._dispatch):
             return 0
-        routes, size_bytes = dispatch.routes, 0
+        routes, takers, size_bytes = dispatch.routes, dispatch.routes.takers, 0
         if period_s := max((each.period_s for each in dispatch.deposits), default=0.0):
             self._needed_rate = routes.offer_bytes / period_s
-        for to in routes.owners if dispatch.deposits or dispatch.drawn else ():
+        for to in takers if dispatch.deposits or dispatch.drawn else ():
             if to not in self._routes:
                 outbound = Outbound(to.address, accepts=False)
                 self._routes[to] = _Route(outbound, Consignment(outbound.key))
         for to, route in self._routes.items():
-            stripes = routes.owners.get(to, ())
-            share = min(len(stripes) * routes.stripe_bytes / routes.offer_bytes, 1.0)
+            share = min(takers.get(to, 0) * routes.stripe_bytes / routes.offer_bytes, 1.0)
             is_far = to.region != dispatch.me.region
             route.edge = (
                 Edge(share, routes.offer_bytes, routes.stripe_bytes, is_far) if share else None
@@ -130,7 +129,7 @@ class Courier:
         """The sender dials, since it may be behind NAT, which nobody yet knows of a newcomer."""
         outbound, consignment, size_bytes = route.outbound, route.consignment, 0
         listed = consignment.manifest.crates
-        crates, is_urgent = consignment.update(dispatch, dispatch.routes.owners.get(to, ()))
+        crates, is_urgent = consignment.update(dispatch, to)
         route.is_told &= listed == consignment.manifest.crates
         if is_urgent:
             self._announce(to, route)

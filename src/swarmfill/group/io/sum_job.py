@@ -21,14 +21,14 @@ class SumJob:
         self, exchange: Exchange, slot: int, wiring: Wiring, update: memoryview, staging: memoryview
     ) -> None:
         self.exchange, self.slot, self._wiring = exchange, slot, wiring
-        self.update, self.staging = update, staging
+        self.update, self.staging, layout = update, staging, wiring.layout(slot)
         self.circuit = Circuit(exchange.duties, wiring.ships_own, wiring.in_place)
         self.intake = Intake(exchange, slot)
         self.position = slot % _MARKED_SLOTS * len(update)
         """Its marks are of this place, so that one slot's values cannot pass for another's."""
         self._turn = slot if exchange.plan.offer_bytes else exchange.step
         self.sinks: dict[str, _native.Sink] = {}
-        self._due_from = {name: {*stripes} for name, stripes in wiring.due_from.items()}
+        self._due_from = {name: {*stripes} for name, stripes in layout.due_from.items()}
         """Both are by sender, for as long as something is to come from it."""
         self._terms_of: dict[tuple[int, str], Term | None] = {}
         # Once only: making one waits for every page fault in it, and streams will cause many.
@@ -57,16 +57,16 @@ class SumJob:
 
     def expect(self, sender: str, bell: socket.socket) -> None:
         """Tells the sender's streams where the stripes go that have yet to come from it."""
-        wiring, (inbound, offset) = self._wiring, self._wiring.inbound[sender]
+        layout, (inbound, offset) = self._wiring.layout(self.slot), self._wiring.inbound[sender]
         if former := self.sinks.pop(sender, None):
             former.seal()
         due = self._due_from.get(sender, ())
-        spans = [(self._totals, 0, 0)] * len(wiring.shared[sender])
+        spans = [(self._totals, 0, 0)] * len(layout.shared[sender])
         for stripe in due:
             start, stop, parent = self.exchange.duties[stripe][:3]
             memory = self._totals if sender == parent else self._terms
-            place = wiring.places.get((stripe, sender), start)
-            spans[wiring.shards[stripe, sender]] = memory, place, stop - start
+            place = layout.places.get((stripe, sender), start)
+            spans[layout.shards[stripe, sender]] = memory, place, stop - start
         inbound.expect(offset + self.slot, sink := open_sink(offset + self.slot, spans, bell))
         if due:
             self.sinks[sender] = sink
@@ -78,13 +78,13 @@ class SumJob:
 
     def collect(self) -> int:
         """Takes in all that has landed from its streams. Returns how many bytes."""
-        wiring, size_bytes = self._wiring, 0
+        wiring, layout, size_bytes = self._wiring, self._wiring.layout(self.slot), 0
         for sender, sink in [*self.sinks.items()]:
             due = self._due_from[sender]
             for shard, weight in landed_in(sink):
-                due.discard(stripe := wiring.shared[sender][shard])
+                due.discard(stripe := layout.shared[sender][shard])
                 start, stop, parent = self.exchange.duties[stripe][:3]
-                if (place := wiring.places.get((stripe, sender))) is not None:
+                if (place := layout.places.get((stripe, sender))) is not None:
                     self._terms_of[stripe, sender] = self.staging[place:][: stop - start], weight
                 self.circuit.landed(stripe, sender)
                 if wiring.in_place and sender != parent and self.circuit.is_fed(stripe):
@@ -102,13 +102,13 @@ class SumJob:
 
     def ship(self) -> int:
         """Returns how many bytes it has sent."""
-        wiring, size_bytes = self._wiring, 0
+        wiring, layout, size_bytes = self._wiring, self._wiring.layout(self.slot), 0
         for stripe, name, is_own in self.circuit.ships():
             if wire := wiring.outbound.get(name):
                 start, stop = self.exchange.duties[stripe][:2]
                 own = self.intake.own_term(stripe) if is_own else None
                 values, weight = own or (self.update[start:stop], 1.0)
-                shard = wiring.shards[stripe, name]
+                shard = layout.shards[stripe, name]
                 wire.streams.ship(shard, values, weight, wire.offset + self.slot)
                 size_bytes += stop - start
         if size_bytes:  # The blocks that this worker serves make way for them.

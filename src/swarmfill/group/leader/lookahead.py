@@ -1,9 +1,9 @@
-"""Which slots a plan is for, and how many further ones the members may sum meanwhile.
+"""Which slots a plan is for, how many further ones may be summed meanwhile, and under which deals.
 
-A plan continues the series of the last only if nothing was wrong with that one. After any doubt,
-remedy or change of owners everything is summed again, so a wrong total never lasts. Receivers may
-come and go. While the group is behind, a newcomer's offers count from the first slot that nobody
-can have begun. See journal/sums-ahead-of-the-log.md.
+A slot keeps the roles that it was opened with. New roles, and a further contributor, begin with the
+first slot that nobody can have begun, so they void nothing. Receivers may come and go. Only after a
+doubt, a remedy or a contributor's loss is everything summed again, so a wrong total never lasts.
+See journal/sums-ahead-of-the-log.md and journal/fixed-roles.md.
 """
 
 from __future__ import annotations
@@ -13,18 +13,21 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swarmfill.group.allreduce import stripes
+from swarmfill.errors import ProtocolError
+from swarmfill.group.allreduce import cells, stripes
 from swarmfill.group.context import Context
 from swarmfill.group.events import MAX_DEPOSITS
 from swarmfill.group.exchange import SERIES_S
 from swarmfill.group.log.records import Member, View
-from swarmfill.group.messages import StripePlan
+from swarmfill.group.messages import MAX_DEALS, Deal, StripePlan
 
-_AHEAD_SLOTS, _AHEAD_BYTES = 12, 256 << 20
+_AHEAD_BYTES = 256 << 20
+_SPARE_SLOTS = 4
+"""The next step's slots are open, and so many more. Each puts off the next deal."""
 
 
 def _slots_ahead(offer_bytes: int, count: int) -> int:
-    return min(_AHEAD_SLOTS, _AHEAD_BYTES // offer_bytes, MAX_DEPOSITS - count)
+    return min(count + _SPARE_SLOTS, _AHEAD_BYTES // offer_bytes, MAX_DEPOSITS - count)
 
 
 def open_bytes(offer_bytes: int, count: int) -> int:
@@ -34,8 +37,12 @@ def open_bytes(offer_bytes: int, count: int) -> int:
 
 
 class _Roles(NamedTuple):
+    """Under one deal."""
+
+    cut: object
+    """What all the deals of a series must share."""
     trees: object
-    """All that fixes the stripes, and their ways between the owners."""
+    """All that fixes the stripes' ways between the owners."""
     cells: Mapping[Member, int]
     """Of each receiver."""
     givers: frozenset[Member]
@@ -51,27 +58,30 @@ class _Roles(NamedTuple):
         homes = ((name, n) for n, cell in enumerate(layout.cells) for name in cell.members)
         cells = {view.members[name]: n for name, n in homes if name in view.members}
         givers = frozenset(each for each in cells if each.name in layout.contributors)
-        return cls((owned, layout.owners.keys() & layout.contributors, ways, cut), cells, givers)
+        return cls(cut, (owned, layout.owners.keys() & layout.contributors, ways), cells, givers)
 
     def keeps(self, last: _Roles) -> bool:
         is_settled = all(self.cells.get(each, n) == n for each, n in last.cells.items())
-        return self.trees == last.trees and last.givers <= self.givers and is_settled
+        return self[:2] == last[:2] and last.givers <= self.givers and is_settled
 
 
 class Lookahead:
     def __init__(self, context: Context) -> None:
+        """A new leader goes on with the series of the last plan that it has followed."""
         self._context = context
         self.first_slot = 0
         """Of the coming sum. It is a guess until the commits have said."""
-        if context.last_plan:
-            last = context.last_plan[0]
-            is_over = last.round < context.view.round
-            self.first_slot = last.slots.stop if is_over else last.first_slot
-        self._last: tuple[StripePlan, _Roles] | None = None
+        self._last: tuple[StripePlan, View] | None = None
         """The last plan, unless something was wrong with it."""
         self._ended_at: float | None = None
         """When its total was proposed."""
         self._is_behind = False
+        if context.last_plan and (view := context.planned_in):
+            last = context.last_plan[0]
+            is_over = last.round < context.view.round
+            self.first_slot = last.slots.stop if is_over else last.first_slot
+            if last.offer_bytes and last.round >= context.view.round - 1:
+                self._last, self._ended_at = (last, view), context.clock.now if is_over else None
 
     def ended(self, is_behind: bool) -> None:
         """The last plan's total is proposed. The trainers may have had no time to spare."""
@@ -84,19 +94,22 @@ class Lookahead:
         if self._last and self._ended_at and self._last[0].round < self._context.view.round:
             self.first_slot = self._last[0].slots.stop
 
+    @property
+    def has_room(self) -> bool:
+        """For a further deal in the series."""
+        earlier = self._last[0].earlier if self._last else ()
+        return sum(deal.stop > self.first_slot for deal in earlier) < MAX_DEALS
+
     def placed(self, plan: StripePlan) -> StripePlan:
-        """The plan with its slots. A series that has only just begun may be one of many that a
-        fault cuts short, so it does not go ahead."""
+        """The plan with its slots."""
         if not plan.offer_bytes:
             self._last = None
             return plan
-        plan = replace(plan, first_slot=self.first_slot)
-        roles = _Roles.of(self._context.view, plan)
-        if self._last and self._follows(plan, self._last[0]) and roles.keeps(self._last[1]):
-            plan = self._continued(plan, self._last[0], roles.givers - self._last[1].givers)
-        if plan.is_hopeful and not plan.began:
-            plan = replace(plan, ahead=_slots_ahead(plan.offer_bytes, len(plan.slots)))
-        self._last, self._ended_at = (plan, roles), None
+        ahead = _slots_ahead(plan.offer_bytes, plan.length // plan.offer_bytes) * plan.is_hopeful
+        plan = replace(plan, first_slot=self.first_slot, ahead=ahead)
+        if self._last and self._follows(plan, self._last[0]):
+            plan = self._continued(plan, *self._last) or plan
+        self._last, self._ended_at = (plan, self._context.view), None
         return plan
 
     def _follows(self, plan: StripePlan, last: StripePlan) -> bool:
@@ -107,13 +120,49 @@ class Lookahead:
         is_recent = self._ended_at and self._context.clock.now - self._ended_at < SERIES_S
         return bool(is_recent) and last.slots.stop == plan.first_slot
 
-    def _continued(self, plan: StripePlan, last: StripePlan, new: frozenset[Member]) -> StripePlan:
-        opened = last.open_slots.stop
+    def _continued(self, plan: StripePlan, last: StripePlan, before: View) -> StripePlan | None:
+        """None if some open slot cannot keep its roles."""
+        view, opened = self._context.view, last.open_slots.stop
+        roles, last_roles = _Roles.of(view, plan), _Roles.of(before, last)
+        new = roles.givers - last_roles.givers
+        if roles.cut != last_roles.cut or not last_roles.givers <= roles.givers:
+            return None
         if new and not (self._is_behind and last.round < plan.round):
-            return plan
+            return None  # Little is under way, and their work then counts at once.
+        deals = [*last.earlier]
+        if not roles.keeps(last_roles) and not (deals and deals[-1].stop == opened):
+            deals.append(Deal(opened, last.shares, last.cells, last.remote, last.via))
+        earlier = []
+        for deal in (each for each in deals if each.stop > plan.first_slot):
+            earlier.append(carried := _carried(deal, before, view))
+            if not _keeps(view, plan.dealt(carried), _Roles.of(before, last.dealt(deal))):
+                return None
+        if len(earlier) > MAX_DEALS:
+            return None
         starts = {name: slot for name, slot in last.starts.items() if slot > plan.first_slot}
         starts |= dict.fromkeys(sorted(each.name for each in new), opened)
-        ahead = _slots_ahead(plan.offer_bytes, len(plan.slots))
         # A stream takes its sinks in order, so a slot that has been opened stays open.
-        ahead = max(ahead, opened - plan.slots.stop)
-        return replace(plan, began=last.series, ahead=ahead, starts=starts)
+        ahead = max(plan.ahead, opened - plan.slots.stop)
+        return replace(plan, began=last.series, ahead=ahead, starts=starts, earlier=(*earlier,))
+
+
+def _carried(deal: Deal, before: View, view: View) -> Deal:
+    """With the ranks of that view."""
+    if before.slots == view.slots:
+        return deal
+    shares = dict(zip(before.slots, deal.shares, strict=False))
+    moved = cells.follow(cells.decode(deal.cells, before.slots), view.slots, view.trees)
+    by_rank = bytes(shares.get(name, 0) for name in view.slots)
+    return replace(deal, shares=by_rank, cells=cells.encode(moved, view.slots))
+
+
+def _keeps(view: View, plan: StripePlan, roles: _Roles) -> bool:
+    try:
+        is_sound = not any(plan.shares) or stripes.layout(view, plan).loses_nothing
+        return (
+            is_sound
+            and plan.leader in stripes.layout(view, plan).homes
+            and _Roles.of(view, plan).keeps(roles)
+        )
+    except ProtocolError:  # One of its owners no longer takes part.
+        return False

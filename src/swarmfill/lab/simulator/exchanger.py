@@ -168,13 +168,13 @@ class Exchanger:
             self.deposits.recall(lambda _: False, names)
 
     def _consign(self, dispatch: Dispatch) -> None:
-        for to in dispatch.routes.owners:
+        for to in dispatch.routes.takers:
             if to not in self._consignments:
                 key = f"{dispatch.me.incarnation} {next(self._keys)}".encode()
                 self._consignments[to] = Consignment(key)
         payloads = {each.ticket: memoryview(each.payload) for each in dispatch.deposits}
         for to, consignment in self._consignments.items():
-            crates, is_urgent = consignment.update(dispatch, dispatch.routes.owners.get(to, ()))
+            crates, is_urgent = consignment.update(dispatch, to)
             manifest, peer = consignment.manifest, self._peer(to.name)
             kept = {(crate.sink, crate.ticket) for crate in manifest.crates}
             self.deposits.recall(kept.__contains__, [to.name])
@@ -226,7 +226,9 @@ class Exchanger:
             decided.pop()
         if exchange:
             series = series if series and series.goes_on_in(exchange) else Series(exchange)
-            series.follow(exchange, lambda slot: _Job(exchange, slot, next(self._sinks)))
+            series.follow(
+                exchange, lambda slot: _Job(exchange.for_slot(slot), slot, next(self._sinks))
+            )
             self._step = _Step(exchange, series.due)
         self._series = series = series if series and (exchange or series.is_lasting) else None
         kept = {job for each in decided for job in each.jobs}
@@ -242,7 +244,8 @@ class Exchanger:
             self.sums.recall(lambda _: False, renewed)
             self._renew(renewed)
             self._consign(self._dispatch)
-        for name in {name for duty in exchange.duties for name in duty.followers}:
+        duties = itertools.chain(exchange.duties, *(each for _, each in exchange.earlier))
+        for name in dict.fromkeys(name for duty in duties for name in duty.followers):
             if peer := self._peer(name):
                 self.sums.tell(name, functools.partial(peer.on_plan, exchange.run, exchange.plan))
         self._sidecar.lane.later(0.0, self._advance)
