@@ -286,9 +286,9 @@ def test_a_series_outlives_a_member_that_has_gone_from_the_view(
 
 
 def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, monkeypatch):
-    ended, plan = Lookahead.ended, CellPlanner.plan
-    monkeypatch.setattr(Lookahead, "ended", lambda self, _: ended(self, is_behind=True))
-    monkeypatch.setattr(lookahead, "_AHEAD_SLOTS", 2)
+    plan = CellPlanner.plan
+    monkeypatch.setattr(lookahead, "_FEW_SLOTS", 0)
+    monkeypatch.setattr(lookahead, "_slots_ahead", lambda *_: 2)
 
     def planned(planner, view, names, *rest):
         return plan(planner, view, [name for name in names if int(name[1:]) < 6], *rest)

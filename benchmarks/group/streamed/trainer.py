@@ -19,7 +19,7 @@ from swarmfill.torch.schemes.streaming.pace import SyncPace
 from swarmfill.worker import effects
 
 STEP_S, OFFER_BYTES, _APPLY_S_PER_BYTE, _LOOK_S = 0.4, 2048, 0.04 / 36e6, 0.02
-_NOTE, _PARTS = struct.Struct("ddii"), 100
+_NOTE, _PARTS = struct.Struct("ddiii"), 100
 
 
 def value(name: str, sync: int) -> int:
@@ -37,16 +37,16 @@ class Ledger:
         self.syncs_at = {0: 0}
         self.contributors: list[tuple[float, frozenset[str]]] = []
         """For each sync, with its time."""
-        self.notes: dict[int, list[tuple[float, float, int, int]]] = {}
+        self.notes: dict[int, list[tuple[float, float, int, int, int]]] = {}
 
     def enter(self, stepped: events.Stepped, now: float) -> None:
         if stepped.step in self.syncs_at:
             return
         notes = self.notes[stepped.step] = [*map(_NOTE.unpack, stepped.notes.values())]
-        first, due = self.syncs_at[stepped.step - 1], max((n[2] for n in notes), default=0)
+        first, due = self.syncs_at[stepped.step - 1], max((n[3] for n in notes), default=0)
         self.syncs_at[stepped.step] = first + due
         ranks = zip(stepped.contributors, stepped.ranks, strict=True)
-        offered = {name: _NOTE.unpack(stepped.notes[rank])[3] for name, rank in ranks}
+        offered = {name: _NOTE.unpack(stepped.notes[rank])[4] for name, rank in ranks}
         names = [{n for n, mask in offered.items() if mask >> at & 1} for at in range(16)]
         self.contributors += [(now, frozenset(each)) for each in names[:due]]
         totals = np.frombuffer(stepped.payload, np.float32).reshape(-1, OFFER_BYTES // 4)
@@ -99,7 +99,8 @@ class Trainer(Worker):
     def _stage(self) -> None:
         """As a trainer that keeps up, it copies each part when its sync is due."""
         pace, uplink, now = self._pace, self._consignor.uplink, self._world.timeline.now
-        due = range(max(self._syncs, self._inner - 1), self._inner)
+        paced = self._inner + pace.behind(now, self._steps_left(1))
+        due = range(max(self._syncs, self._inner - 1), paced)
         if uplink.is_thin:
             allowed = [n for n in range(self._syncs, self._syncs + _PARTS) if n not in self._staged]
             unsent = lambda part: self._inner - self._sent_at.get(part, 0)  # noqa: E731
@@ -145,7 +146,8 @@ class Trainer(Worker):
         pace, consignor, now = self._pace, self._consignor, self._world.timeline.now
         syncs = range(self._syncs, self._syncs + pace.syncs)
         due = sum(self._steps_left(at + 1) <= 0 for at in range(pace.syncs))
-        wanted = pace.sending(now, self._steps_left(len(syncs)))
+        behind = pace.behind(now, self._steps_left(1))
+        wanted = pace.sending(now, self._steps_left(len(syncs)), behind)
         consignor.period_s = pace.period_s
         consignor.hear(now)
         for sync in () if consignor.uplink.is_thin else syncs:  # A slow trainer copies ahead.
@@ -160,7 +162,7 @@ class Trainer(Worker):
             step=self.life.step,
             period_s=len(syncs) * pace.period_s,
             slack_s=pace.spare_s(now, self._steps_left(1), self._schedule.overlap),
-            note=_NOTE.pack(*pace.timing(now, self._steps_left(1)), due, offered),
+            note=_NOTE.pack(*pace.timing(now, self._steps_left(1)), behind, due, offered),
             next_length=wanted * OFFER_BYTES or None,
         )
 
@@ -178,7 +180,7 @@ class Trainer(Worker):
     def _applied(self, step: int, synced: int) -> None:
         ledger, now = self._world.ledger, self._world.timeline.now
         self._syncs, notes = ledger.syncs_at[step], ledger.notes[step]
-        self._pace.heard(now, [note[:2] for note in notes], synced)
+        self._pace.heard(now, [note[:3] for note in notes], synced)
         syncs = range(self._syncs - synced, self._syncs)
         counted = {n for n in syncs if self.name in ledger.contributors[n][1]}
         self._sent_at |= {sync % _PARTS: sync for sync in counted}

@@ -53,7 +53,7 @@ def test_a_backlog_is_repaid_while_its_steps_are_decided_and_applied():
             world.timeline.run(4)
             assert lag(world) <= 3
 
-    assert_needs_its_rule(story, lookahead, "_AHEAD_SLOTS", 0)
+    assert_needs_its_rule(story, lookahead, "_AHEAD_BYTES", 0)
 
 
 @pytest.mark.parametrize("name", ["w0", "w4"])
@@ -111,7 +111,7 @@ def test_a_newcomer_voids_no_total_while_the_group_is_behind(no_new_owners):
         with behind(gbps=2.5, size=9) as world:
             assert len(series_until_it_counts(world, "w9")) == 1
 
-    assert_needs_its_rule(story, lookahead, "SEASONING_STEPS", -1)
+    assert_needs_its_rule(story, lookahead, "_FEW_SLOTS", 99)
 
 
 def test_a_newcomer_that_offers_too_early_counts_exactly(no_new_owners, monkeypatch):

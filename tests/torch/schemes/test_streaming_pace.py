@@ -43,7 +43,7 @@ def pace_at_zero(own_s, others_s, stride=1):
     pace = SyncPace(stride, -own_s, founding=False)
     pace.stepped(0)
     pace.resumed(0)
-    pace.heard(0, [(step_s, 0) for step_s in (own_s, *others_s)], synced=True)
+    pace.heard(0, [(step_s, 0, 0) for step_s in (own_s, *others_s)], synced=True)
     return pace
 
 
@@ -55,7 +55,7 @@ def test_a_trainer_that_keeps_up_is_waited_for_and_a_hung_one_costs_the_grace(st
         ends = now + step_s
         while not pace.near and (at := max(pace.send_at(now, left, False), now)) < ends:
             assert at - now <= NEAR_S + 1e-6
-            pace.heard(now := at, [pace.timing(at, left)] * 3, synced=False)
+            pace.heard(now := at, [(*pace.timing(at, left), 0)] * 3, synced=False)
         if pace.near:
             assert ends < pace.send_at(now, left, False) <= stride * step_s + GRACE_S + 1e-6
         pace.stepped(now := ends)
@@ -90,7 +90,7 @@ def test_a_hung_trainer_has_no_say_in_the_pace():
 
 def test_a_group_whose_trainers_all_pause_does_not_spin():
     pace = pace_at_zero(0.4, [0.4])
-    pace.heard(5, [(0, 0), (0, 0)], synced=False)
+    pace.heard(5, [(0, 0, 0)] * 2, synced=False)
     assert pace.send_at(5, 1, prepared=True) == 5 + GRACE_S
 
 
@@ -106,7 +106,7 @@ def test_a_sync_is_either_prepared_or_waited_for_whenever_a_step_begins(step_s, 
 
 def test_a_joiners_first_step_is_waited_for_only_if_it_is_an_ordinary_one():
     pace = SyncPace(1, -0.2, founding=False)
-    pace.heard(0, [(0.4, 0)], synced=True)
+    pace.heard(0, [(0.4, 0, 0)], synced=True)
     assert 0.2 < pace.send_at(0, 1, prepared=False) < 0.4
 
 
@@ -126,7 +126,7 @@ def play(sum_s, steps=1000):
             pace.stepped(now)
         else:
             applied, sum_ends = applied + pace.syncs, math.inf
-            pace.heard(now, [timing], pace.syncs)
+            pace.heard(now, [(*timing, 0)], pace.syncs)
             pace.syncs = min(max(wanted_syncs, 1), schedule.most_syncs(36_000_000))
         if step_ends == math.inf and step - applied <= schedule.overlap:
             waited_s, step_ends = waited_s + now - stopped_at, now + 0.4

@@ -118,7 +118,7 @@ class Tallies:
                 hop, senders, still, at_s, behind = report
                 named = self._named(senders, awaited), self._named(still, awaited)
                 lacks[view.slots[rank]] = Lack(hop, *named, at_s, behind)
-        # What a member that stops and goes last said may be stale, and so may what others say of it.
+        # The word of a member that stops and goes may be stale, and so may what others say of it.
         owing = {name for lack in lacks.values() for name in lack.senders}
         fitful = (context.fitful((*direct, *context.children())).keys() - {me}) & {*lacks, *owing}
         lacks = {name: lack for name, lack in lacks.items() if name not in fitful}

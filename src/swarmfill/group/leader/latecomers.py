@@ -29,9 +29,6 @@ first is shorter, since the fault may pass."""
 _OVERLAPPED_REST_S, _LONGEST_OVERLAPPED_REST_S = 4.0, 60.0
 """Otherwise a trial costs only lag. Each that fails doubles the next rest."""
 
-_CATCHING_UP_S = 16.0
-"""A trial is put off for so long at most while the syncs are behind."""
-
 _BEHIND_S = _NEEDED_S = 5.0
 _MOST_DOUBLINGS = 4
 
@@ -56,8 +53,6 @@ class Lateness(NamedTuple):
     thin: Collection[str]
     """Their uplinks carry only some of their offers. That names them, and holds nobody up."""
     is_overlapped: bool
-    is_behind: bool
-    """The trainers have no time to spare for a trial."""
     went_without: Collection[str]
     parted: Collection[str]
     """The leader does not reach them, though others may."""
@@ -140,7 +135,7 @@ class Latecomers:
         kept = {*step.kept, *self.unreached, *{*step.thin} - late_s.keys()}
         late_s = dict.fromkeys(step.thin, 0.0) | late_s
         self._is_overlapped, self._went_without = step.is_overlapped, {*step.went_without}
-        links = self.after_step(step.is_behind)
+        links = self.after_step()
         for name in self._records.keys() - view.members.keys():
             del self._records[name]
         for name in sorted(
@@ -157,7 +152,7 @@ class Latecomers:
                 self._rest(name, late_s[name], step.is_overlapped)
         return links
 
-    def after_step(self, is_behind: bool = False) -> dict[str, bool]:
+    def after_step(self) -> dict[str, bool]:
         """The view's next `slow_links`, after any step: the rests that are over have ended."""
         view, now = self._context.view, self._context.clock.now
         links, self._unrelayed_at = (
@@ -168,7 +163,7 @@ class Latecomers:
         for name in view.resting:
             record = self._records[name]
             record.rests_until = record.rests_until or now + least_s  # Another leader's.
-            is_over = now >= record.rests_until + is_behind * _CATCHING_UP_S
+            is_over = now >= record.rests_until
             if (is_over or record.stage < view.stage) and self._keeps_up(name):
                 links[name], record.rests_until = False, 0.0
                 record.served += 1

@@ -24,6 +24,9 @@ from swarmfill.group.messages import MAX_DEALS, Deal, StripePlan
 _AHEAD_BYTES = 256 << 20
 _SPARE_SLOTS = 4
 """The next step's slots are open, and so many more. Each puts off the next deal."""
+_FEW_SLOTS = 2
+"""With no more in a step, little is under way. It is summed again for a newcomer, who then counts
+at once."""
 
 
 def _slots_ahead(offer_bytes: int, count: int) -> int:
@@ -75,7 +78,6 @@ class Lookahead:
         """The last plan, unless something was wrong with it."""
         self._ended_at: float | None = None
         """When its total was proposed."""
-        self._is_behind = False
         if context.last_plan and (view := context.planned_in):
             last = context.last_plan[0]
             is_over = last.round < context.view.round
@@ -83,9 +85,9 @@ class Lookahead:
             if last.offer_bytes and last.round >= context.view.round - 1:
                 self._last, self._ended_at = (last, view), context.clock.now if is_over else None
 
-    def ended(self, is_behind: bool) -> None:
-        """The last plan's total is proposed. The trainers may have had no time to spare."""
-        self._ended_at, self._is_behind = self._context.clock.now, is_behind
+    def ended(self) -> None:
+        """The last plan's total is proposed."""
+        self._ended_at = self._context.clock.now
 
     def give_up(self) -> None:
         self._last = None
@@ -127,8 +129,8 @@ class Lookahead:
         new = roles.givers - last_roles.givers
         if roles.cut != last_roles.cut or not last_roles.givers <= roles.givers:
             return None
-        if new and not (self._is_behind and last.round < plan.round):
-            return None  # Little is under way, and their work then counts at once.
+        if new and (len(plan.slots) <= _FEW_SLOTS or last.round == plan.round):
+            return None
         deals = [*last.earlier]
         if not roles.keeps(last_roles) and not (deals and deals[-1].stop == opened):
             deals.append(Deal(opened, last.shares, last.cells, last.remote, last.via))

@@ -12,17 +12,14 @@ from swarmfill.group.context import Context
 from swarmfill.group.messages import StripePlan
 
 _UNFIT_S, _UNFIT_SUMS, _MOST_DOUBLINGS = 30.0, 16, 3
-"""A member owns no stripe for both, since sums may be further apart than that time. The time
-doubles each time. After the first its edges are still open, so a wrong guess is soon undone."""
+"""A member owns no stripe for both, since sums may be further apart than that time. If trainers
+wait for the sums, the time doubles each time, since the member then gets its stripes back."""
 
 _MOST_UNFIT = 1 / 5
 """Of a region. Each leaves more to the other owners, which would then be late in turn."""
 
 _RELUCTANCE, _RELUCTANT_S = 1.5, 30.0
 """Each plan that unseats somebody makes the leader so much slower to do it again, for so long."""
-
-_SETTLED_S = 10.0
-"""So long after a change of owners, the steps show who is slow under the new deal."""
 
 _COLD_SUMS, _WARM_S = 2, 30.0
 """After a change of owners, or a pause of so long, the far edges of so many sums start slowly."""
@@ -37,7 +34,6 @@ class Owners:
         self._unseated_at: deque[float] = deque(maxlen=5)
         self._layout: stripes.StripeLayout | None = None
         self._cold_sums, self._summed_at = _COLD_SUMS, context.clock.now
-        self._changed_at = context.clock.now
         if context.last_plan:
             plan, slots = context.last_plan
             self._ban(slots[rank] for rank in bits.ranks(bits.unpack(plan.unfit, len(slots))))
@@ -45,10 +41,6 @@ class Owners:
     @property
     def are_cold(self) -> bool:
         return self._cold_sums > 0 or self._context.clock.now - self._summed_at > _WARM_S
-
-    @property
-    def are_settled(self) -> bool:
-        return self._context.clock.now - self._changed_at > _SETTLED_S
 
     @property
     def reluctance(self) -> float:
@@ -71,14 +63,15 @@ class Owners:
 
     def _ban(self, names: Iterable[str]) -> None:
         for name in names:
-            for_s = _UNFIT_S * 2 ** min(self._bans[name], _MOST_DOUBLINGS)
+            doublings = 0 if self._context.is_overlapped else self._bans[name]
+            for_s = _UNFIT_S * 2 ** min(doublings, _MOST_DOUBLINGS)
             self.unfit[name] = self._context.clock.now + for_s, self._sums + _UNFIT_SUMS
             self._bans[name] += 1
 
     def planned(self, plan: StripePlan) -> None:
         before, self._layout = self._layout, stripes.layout(self._context.view, plan)
         if plan.fresh or any(plan.renewed) or not before or _seats(before) != _seats(self._layout):
-            self._cold_sums, self._changed_at = _COLD_SUMS, self._context.clock.now
+            self._cold_sums = _COLD_SUMS
 
     def is_near(self, edge: Edge) -> bool:
         """Such an edge is never cold, since everybody sends to every owner of its cell."""

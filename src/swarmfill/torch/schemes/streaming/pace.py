@@ -25,8 +25,11 @@ _LEAST_PERIOD_S = 0.1
 """With shorter steps, the clock says nothing of where the other trainers are."""
 _REMEMBERED_SUMS = 16
 
-_SPARED_OVERLAP = 1 / 5
-"""The lag up to which latecomers are waited for. The rest is kept for faults."""
+_SPARED_OVERLAP = 1 / 2
+"""Up to this lag, a slow member may cost the group time. The rest is kept for faults."""
+
+Timing = tuple[float, float, int]
+"""A member's `timing` of a step's first sync, and its `behind`."""
 
 
 class SyncPace(Stopwatch):
@@ -41,6 +44,8 @@ class SyncPace(Stopwatch):
         self._heard_at = self._sent_at = now
         self._first_due_at = self._earliest_due_at = now
         """When the median trainer reaches the first of them, and the least time that any gets."""
+        self._paced_at = math.inf
+        """When the pace reaches that sync. It goes on while a trainer is stopped."""
         self._sums_s: deque[float] = deque(maxlen=_REMEMBERED_SUMS)
         self._ready_at = now + GRACE_S if founding else now
         """When the sync thread answers for a trainer that is not waited for."""
@@ -62,30 +67,46 @@ class SyncPace(Stopwatch):
             return 0.0, 0.0
         return self.step_s, steps_left * self.step_s - self.busy_s(now)
 
+    def behind(self, now: float, steps_left: int) -> int:
+        """By how many steps a trainer trails the pace, if it is so far from the coming sync.
+
+        While the syncs keep up, they take a trainer along that has lost some time. In a backlog
+        they do not, so the median would sink with each one's stops, and the rest would wait for it.
+        """
+        step_s, left_s = self.timing(now, steps_left)
+        if not step_s or self._paced_at > now - self.period_s:
+            return 0
+        return max(int((now + left_s - self._paced_at) / step_s), 0)
+
     def spare_s(self, now: float, steps_left: int, overlap: int) -> float:
         """How long the group's step may wait for a member whose values are late."""
         step_s, left_s = self.timing(now, steps_left)
         return max(_SPARED_OVERLAP * overlap * (step_s or self._group_step_s) + min(left_s, 0), 0.0)
 
-    def sending(self, now: float, steps_left: int) -> int | None:
+    def sending(self, now: float, steps_left: int, behind: int = 0) -> int | None:
         """Takes part in a step whose last sync is `steps_left` away.
 
         Gives how many further syncs should be due when that step ends, or None if the trainer
         hangs. It goes by the quickest recent step. With too few syncs, another step soon follows.
         With too many, the links stand idle until the last is due.
         """
-        self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left)
+        self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left - behind)
         if not step_s:
             return None
         return max(
             math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s)), 0
         )
 
-    def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: int) -> None:
-        """The group has made a step of so many syncs, with each member's `timing` of its first."""
+    def heard(self, now: float, timings: Sequence[Timing], synced: int) -> None:
+        """The group has made a step of so many syncs, and these are its members'."""
         took_s, self._sent_at, left_s = now - self._sent_at, now, 0.0
         if known := [timing for timing in timings if timing[0]]:
-            self._group_step_s, left_s = map(statistics.median_low, zip(*known, strict=True))
+            self._group_step_s = statistics.median_low(step_s for step_s, _, _ in known)
+            paced_s = statistics.median_low(left - behind * step for step, left, behind in known)
+            left_s = max(
+                paced_s, min(left for _, left, _ in known)
+            )  # Somebody must have got there.
+        self._paced_at = now - took_s + left_s + synced * self.period_s if known else math.inf
         least_s = max(left_s, 0.0)
         if synced and known:
             self._sums_s.append(took_s)

@@ -107,7 +107,8 @@ class StreamingSyncThread(SyncThread):
             ahead = min(spanned, most)
             if self._box.is_late(step):  # Its overlap may be shorter than the group's steps.
                 ahead = max(ahead, pace.syncs)
-            furthest = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
+            paced = step + pace.behind(time.monotonic(), schedule.step_after(coming + 1) - step)
+            furthest = max(schedule.syncs_by(paced + pace.may_overrun), coming + ahead)
             # Only another worker can bring a sync about before this one has reached it.
             end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
             end = min(end, collected + schedule.parts)
@@ -172,7 +173,7 @@ class StreamingSyncThread(SyncThread):
     def applied(self, outcome: Outcome) -> None:
         """Passes the step's outcome on to the trainer. It is called at the end of `apply`."""
         put_off = outcome.put_off
-        timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
+        timings = [(each.step_s, each.left_s, each.behind) for each in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
             self._has_synced = bool(outcome.contributors)
@@ -221,7 +222,7 @@ class StreamingSyncThread(SyncThread):
             sends = pace.near and self._core.ranked
             header, copies = box.draft(pace.syncs, sends, hung)
             header, works = self._timed(header, now), not hung or pace.warms_up(now)
-            wanted_syncs = pace.sending(now, self._steps_left(pace.syncs))
+            wanted_syncs = pace.sending(now, self._steps_left(pace.syncs), header.behind)
             is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
             consignor.period_s = pace.period_s if is_hidden else 0.0
             slack_s = pace.spare_s(now, self._steps_left(), self._schedule.overlap)
@@ -269,7 +270,9 @@ class StreamingSyncThread(SyncThread):
         """Adds where the trainer is."""
         timing = (0.0, 0.0) if self._box.resting else self._pace.timing(now, self._steps_left())
         due = sum(self._steps_left(at + 1) <= 0 for at in range(self._pace.syncs))
-        return header._replace(step_s=timing[0], left_s=timing[1], due=due * self._pace.near)
+        behind = self._pace.behind(now, self._steps_left()) if timing[0] else 0
+        header = header._replace(step_s=timing[0], left_s=timing[1], behind=behind)
+        return header._replace(due=due * self._pace.near)
 
     def _steps_left(self, syncs: int = 1) -> int:
         return self._box.steps_left(syncs)

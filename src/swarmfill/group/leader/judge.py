@@ -1,0 +1,54 @@
+"""Under streaming: who is a burden to the coming slots. See journal/fixed-roles.md.
+
+Its verdicts touch no slot that is open, unless they take a contributor out. `Deadlines` says when
+an open slot must be summed again.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from swarmfill.group.context import Context
+from swarmfill.group.stops import Running
+
+_LATELY_S, _HABIT = 10.0, 1 / 4
+"""A member is a burden if the steps of the last seconds have waited for it for this share."""
+
+
+class Verdict(NamedTuple):
+    unseated: list[str]
+    """They own nothing in the next deal."""
+    resting: list[str]
+
+
+class Judge:
+    def __init__(self, context: Context) -> None:
+        self._context, self._judged_at = context, context.clock.now
+        self._lately_s: dict[str, float] = {}
+        """How long the steps have waited for each. It fades."""
+
+    def after_step(
+        self,
+        waited_s: Mapping[str, float],
+        fitful: Mapping[str, Running],
+        owners: Collection[str],
+        is_behind: bool,
+    ) -> Verdict:
+        """Somebody is always last, so that counts only once the trainers have nothing to spare.
+
+        A member that stops and goes answers for that itself, since it knows how long it has lasted.
+        """
+        context, now = self._context, self._context.clock.now
+        kept, self._judged_at = math.exp((self._judged_at - now) / _LATELY_S), now
+        names = {*self._lately_s, *waited_s} & context.view.ranked.keys() - fitful.keys()
+        self._lately_s = {n: kept * self._lately_s.get(n, 0) + waited_s.get(n, 0) for n in names}
+        late = sorted(n for n in names if is_behind and self._lately_s[n] > _HABIT * _LATELY_S)
+        for name in late:  # It starts afresh, to show what the verdict has mended.
+            del self._lately_s[name]
+        starved = (n for n in sorted(waited_s) if fitful.get(n) is Running.STARVED)
+        return Verdict(
+            [name for name in late if name in owners],
+            [*starved, *(name for name in late if name not in owners)],
+        )
