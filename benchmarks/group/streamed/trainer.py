@@ -66,9 +66,16 @@ class Trainer(Worker):
         self.waits: list[tuple[float, float]] = []
         self.lags: list[tuple[float, int]] = []
         super().__init__(world, *arguments, **named)
-        self._consignor = Consignor(self._schedule, world.sync_bytes, _deposit, self.sidecar.submit)
+        self._consignor = Consignor(self._schedule, world.sync_bytes, _deposit, self._tell)
         self._consignor.offer_bytes = OFFER_BYTES
         self.sidecar.on_shipped = self._consignor.departed.append
+
+    def _tell(self, deposit: events.Deposit) -> None:
+        """It waits in the pipe of a sidecar that is stopped."""
+        if self.sidecar.lane.stops:
+            self.sidecar.lane.later(0.0, self.sidecar.submit, deposit)
+        else:
+            self.sidecar.submit(deposit)
 
     def all_waits(self) -> list[tuple[float, float]]:
         since = self._waits_since

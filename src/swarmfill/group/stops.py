@@ -12,7 +12,7 @@ import math
 _AGAIN_S = 2.0
 """Of running. One stop says nothing of the next, and two within this time do."""
 
-_LATELY_S, _STARVED, _FED = 15.0, 0.4, 0.2
+_LATELY_S, _STARVED, _FED = 15.0, 1 / 3, 1 / 6
 """A worker is starved from when its stops take the first share of the last seconds, until they take
 the second. A burst that is over before then costs the group less than going without it would."""
 

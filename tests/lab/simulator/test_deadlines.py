@@ -9,7 +9,7 @@ import pytest
 
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
-from swarmfill.group import bits
+from swarmfill.group import bits, stops
 from swarmfill.group.events import Handover, Stage
 from swarmfill.group.leader import deadlines, detours, remedies, routes
 from swarmfill.group.leader.detours import Detours
@@ -90,7 +90,7 @@ def stops_and_goes(per_region, sync_bytes, at_s):
 
 
 def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
-    assert_needs_its_rule(lambda: stops_and_goes(2, 36_000_000, 3.2), deadlines, "_FITFUL_S", 99)
+    assert_needs_its_rule(lambda: stops_and_goes(2, 36_000_000, 3.2), stops, "_STARVED", 1)
 
 
 @pytest.mark.parametrize("story", [(3, 2_000_000, 0), (3, 36_000_000, 3), (2, 36_000_000, 3)])
@@ -310,8 +310,8 @@ def test_a_rest_does_not_outlast_the_drain_of_a_handover(monkeypatch):
     monkeypatch.setattr(Closing, "ask", lambda *a: a[1].stage is Stage.DRAINING and ask(*a))
     with run("abc" * 2, overlap=33) as world:
         (name,) = fault_table.stop_and_go(world)
-        for is_resting in True, False, True, False, True:  # Each rest is twice the last.
-            world.run_until(lambda r=is_resting: (name in view(world).resting) == r, "no trial")
+        world.timeline.run(20)  # It would now rest for over ten seconds after its last stop.
+        assert name in view(world).resting
         world.pause = lambda *_: None
         world.timeline.run(2)
         world.workers["w0"].sidecar.submit(Handover(("w0",), 60, 8))

@@ -63,10 +63,9 @@ def test_a_death_has_only_the_stripes_sent_again_whose_owner_has_changed(
 ):
     update, sent = Consignment.update, Counter()
 
-    def noted(consignment, dispatch, stripes):
-        crates, is_urgent = update(consignment, dispatch, stripes)
-        owners = {n: to.name for to, own in dispatch.routes.owners.items() for n in own}
-        sent.update((dispatch.me, c.ticket, n, owners[n]) for c in crates for n in c.stripes)
+    def noted(consignment, dispatch, to):
+        crates, is_urgent = update(consignment, dispatch, to)
+        sent.update((dispatch.me, c.ticket, n, to.name) for c in crates for n in c.stripes)
         return crates, is_urgent
 
     monkeypatch.setattr(Consignment, "update", noted)

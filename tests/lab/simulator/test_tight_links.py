@@ -70,7 +70,7 @@ def test_a_member_that_has_fallen_silent_is_not_taken_back_within_the_step():
         world.timeline.run(3)
         next_step(world)
         world.timeline.run(0.6)
-        world.pause("w8", 1.6)
+        world.pause("w8", 2.3)  # Longer than is waited out, and too short for an eviction.
         number = view(world).round
         take_steps(world, 1)
         counts = [has(plan.contributors, rank) for plan in made.values() if plan.round == number]

@@ -29,6 +29,12 @@ class Judge:
         self._lately_s: dict[str, float] = {}
         """How long the steps have waited for each. It fades."""
 
+    def starved(self, fitful: Mapping[str, Running]) -> set[str]:
+        """Those to do without. Nobody if they are many, or in a drain, which needs their work."""
+        view = self._context.view
+        names = {name for name, how in fitful.items() if how is Running.STARVED}
+        return set() if view.stage or 3 * len(names) > len(view.ranked) else names
+
     def after_step(
         self,
         waited_s: Mapping[str, float],
@@ -38,7 +44,7 @@ class Judge:
     ) -> Verdict:
         """Somebody is always last, so that counts only once the trainers have nothing to spare.
 
-        A member that stops and goes answers for that itself, since it knows how long it has lasted.
+        A member that stops and goes is not judged by this, since its burst may be over already.
         """
         context, now = self._context, self._context.clock.now
         kept, self._judged_at = math.exp((self._judged_at - now) / _LATELY_S), now
@@ -47,8 +53,4 @@ class Judge:
         late = sorted(n for n in names if is_behind and self._lately_s[n] > _HABIT * _LATELY_S)
         for name in late:  # It starts afresh, to show what the verdict has mended.
             del self._lately_s[name]
-        starved = (n for n in sorted(waited_s) if fitful.get(n) is Running.STARVED)
-        return Verdict(
-            [name for name in late if name in owners],
-            [*starved, *(name for name in late if name not in owners)],
-        )
+        return Verdict([n for n in late if n in owners], [n for n in late if n not in owners])

@@ -219,7 +219,11 @@ class Latecomers:
 
     def _keeps_up(self, name: str) -> bool:
         context = self._context
-        if context.running(name) is Running.STARVED and self._is_overlapped:
+        if (
+            context.running(name) is Running.STARVED
+            and self._is_overlapped
+            and not context.view.stage
+        ):
             return False
         if name == context.me.name:
             return True
