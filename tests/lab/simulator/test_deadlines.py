@@ -11,7 +11,7 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits, stops
 from swarmfill.group.events import Handover, Stage
-from swarmfill.group.leader import deadlines, detours, remedies, routes
+from swarmfill.group.leader import deadlines, detours, judge, remedies, routes
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.handover import Closing
@@ -86,7 +86,7 @@ def stops_and_goes(per_region, sync_bytes, at_s):
     with run("abcd" * per_region, sync_bytes, overlap=33) as world:
         world.timeline.run(at_s)
         sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
-        assert max(lag for name in sound for _, lag in world.workers[name].lags) < 14
+        assert max(lag for name in sound for _, lag in world.workers[name].lags) < 18
 
 
 def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
@@ -227,19 +227,38 @@ def test_nobody_else_is_blamed_for_slow_links_and_a_death():
     assert_needs_its_rule(story, deadlines, "_DOUBTFUL", 0.25)
 
 
-def test_a_full_link_rests_while_the_syncs_are_behind_and_then_counts_again():
+@contextlib.contextmanager
+def behind_a_full_link(gbps, stop_s):
+    """The syncs need 0.75 Gbit/s."""
+    hosts = [Host(f"w{n}", "ab"[n % 2], gbps=gbps if n == 5 else 10) for n in range(6)]
+    with streaming(hosts, 36_000_000, 33, 0) as world:
+        world.timeline.run(16)
+        assert last_syncs(world, 5) == [{*world.workers}] * 5
+        for name in world.workers:  # No step can be decided meanwhile.
+            world.workers[name].sidecar.lane.stop(stop_s)
+        yield world
+
+
+def test_a_full_link_keeps_counting_while_it_lets_a_backlog_be_repaid():
     def story():
-        with run("ab" * 4, 36_000_000, overlap=33) as world:
-            slow = {*fault_table.throttle(world, {"w7": 1.1})}
-            world.timeline.run(8)
-            for name in world.workers:  # No step can be decided meanwhile.
-                world.workers[name].sidecar.lane.stop(4.0)
-            world.timeline.run(9)
-            assert any(not slow <= names for names in last_syncs(world, 20))
-            world.timeline.run(20)
+        with behind_a_full_link(1.1, 8.0) as world:
+            world.timeline.run(30)
+            assert last_syncs(world, 70) == [{*world.workers}] * 70
+            assert world.workers["w0"].lags[-1][1] < 8
+
+    assert_needs_its_rule(story, judge, "_REPAYING", 0)
+
+
+def test_a_link_that_lets_no_backlog_be_repaid_rests_and_counts_again_once_it_is_mended():
+    def story():
+        with behind_a_full_link(0.85, 8.0) as world:
+            world.timeline.run(22)
+            assert "w5" not in last_syncs(world, 1)[0] and world.workers["w0"].lags[-1][1] < 8
+            fault_table.throttle(world, {"w5": 10})
+            world.timeline.run(10)
             assert last_syncs(world, 5) == [{*world.workers}] * 5
 
-    assert_needs_its_rule(story, Latecomers, "absentees", lambda self: ([], [*self._went_without]))
+    assert_needs_its_rule(story, judge, "_HABIT", 99)
 
 
 @pytest.mark.parametrize("after_s", [0.05 + 0.13 * n for n in range(8)])

@@ -10,6 +10,7 @@ from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.leader import lookahead
 from swarmfill.lab.simulator import exchanger
 from swarmfill.lab.simulator.model import Host
+from swarmfill.outer import schedule
 from swarmfill.outer.uplink import Uplink
 from tests.lab.simulator.staging import assert_needs_its_rule, run_briskly_until, view
 
@@ -47,7 +48,9 @@ def contributors_to(world, slot):
     return world.ledger.contributors[slot][1]
 
 
-def test_a_backlog_is_repaid_while_its_steps_are_decided_and_applied():
+def test_a_backlog_is_repaid_while_its_steps_are_decided_and_applied(monkeypatch):
+    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
+
     def story():
         with behind() as world:
             world.timeline.run(4)

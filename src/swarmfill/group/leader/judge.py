@@ -16,6 +16,9 @@ from swarmfill.group.stops import Running
 _LATELY_S, _HABIT = 10.0, 1 / 4
 """A member is a burden if the steps of the last seconds have waited for it for this share."""
 
+_REPAYING = 0.85
+"""Of its period. A step that takes less repays the backlog, so it has no burden."""
+
 
 class Verdict(NamedTuple):
     unseated: list[str]
@@ -40,6 +43,7 @@ class Judge:
         waited_s: Mapping[str, float],
         fitful: Mapping[str, Running],
         owners: Collection[str],
+        period_s: float,
         is_behind: bool,
     ) -> Verdict:
         """Somebody is always last, so that counts only once the trainers have nothing to spare.
@@ -47,10 +51,12 @@ class Judge:
         A member that stops and goes is not judged by this, since its burst may be over already.
         """
         context, now = self._context, self._context.clock.now
-        kept, self._judged_at = math.exp((self._judged_at - now) / _LATELY_S), now
+        took_s, self._judged_at = now - self._judged_at, now
+        kept = math.exp(-took_s / _LATELY_S)
+        waited_s = waited_s if is_behind and took_s > _REPAYING * period_s else {}
         names = {*self._lately_s, *waited_s} & context.view.ranked.keys() - fitful.keys()
         self._lately_s = {n: kept * self._lately_s.get(n, 0) + waited_s.get(n, 0) for n in names}
-        late = sorted(n for n in names if is_behind and self._lately_s[n] > _HABIT * _LATELY_S)
+        late = sorted(n for n in names if self._lately_s[n] > _HABIT * _LATELY_S)
         for name in late:  # It starts afresh, to show what the verdict has mended.
             del self._lately_s[name]
         return Verdict([n for n in late if n in owners], [n for n in late if n not in owners])
