@@ -111,6 +111,7 @@ def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():
     def story():
         with run("abcd" * 4, overlap=33) as world:
             world.join(Host("w99", "a", gbps=10))
+            world.timeline.run(0.3)
             fault_table.cut_at_leader(world)
             world.timeline.run(10)
             assert len(view(world).undialable) <= 1  # It was tried before the cut was known.
@@ -127,7 +128,7 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
     monkeypatch,
 ):
     def story():
-        with run("abc" * 8, overlap=33) as world:
+        with run("abc" * 8, overlap=33, seed=3) as world:
             hosts, slow = world.network.hosts, {f"w{n}" for n in range(18, 24)}
             pairs = itertools.permutations(world.workers, 2)
             far = ((a, b) for a, b in pairs if hosts[a].region != hosts[b].region)
