@@ -13,12 +13,14 @@ import numpy as np
 import torch
 
 from swarmfill import shortage
+from swarmfill.bulk import blocks
 from swarmfill.outer import repeating, stillness
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.offers import Copy, Offer
 from swarmfill.outer.outcome import Sync
 from swarmfill.outer.passes import BLOCK_VALUES, Own, Rows, Step, blocks_in
 from swarmfill.outer.state import OuterState
+from swarmfill.state.store import Range
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.device.ring import Ring
@@ -26,6 +28,7 @@ from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.quantizer import scales
 from swarmfill.torch.schemes.streaming import rule
 from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.transfer.store import HostStore
 from swarmfill.updates import gradients
 
 _PIECE_VALUES = 1 << 17
@@ -175,8 +178,18 @@ class Synced(OuterState):
         """An offer takes the same lock, so none is made before the last check has ended."""
         with self.lock:
             if has_any := bool(self.copied):
-                self.is_model_damaged |= not self.check(self.copied.pop())
+                self.is_model_damaged |= not self._check_weights(self.copied.pop())
             return has_any
+
+    def _check_weights(self, part: int) -> bool:
+        """The model never gets the momentum, which is checked when it is next read."""
+        if not (self.arrays and self.seals.takes(self.names[part])):
+            return self.check(part)
+        content = self.arrays[part].data.cast("B")
+        size = min(blocks.block_count(len(content) // 2) * blocks.BLOCK_BYTES, len(content))
+        scan = HostStore([content]).scan([Range((0,), 0, size)])
+        hashes = b"".join(scan.run(blocks.thread_count(size)) or ())
+        return self.seals.check(self.names[part], hashes, prefix=True)
 
     def is_sound_at_rest(self) -> bool:
         """Checks the parts once the worker has left.
