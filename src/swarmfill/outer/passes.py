@@ -82,6 +82,10 @@ class Passes(NamedTuple):
     def add(self, live: NDArray[np.uint16], shift: NDArray[np.float32], turn: int) -> None:
         _native.sync_add(*self._for(shift), live.data, shift.data, turn)
 
+    def copy(self, target: Values, part: Values) -> None:
+        """NumPy's one thread would take four times as long as the part's step."""
+        _native.copy_values(target.data, part.data, self._for(part)[1])
+
     def _for(self, values: Values) -> tuple[str, int]:
         return self.variant, self.threads or blocks.thread_count(values.nbytes)
 

@@ -272,7 +272,7 @@ class OuterState:
         array, take = self.arrays[part], functools.partial(self._passes.step, step=step, own=own)
         if seals.must_repeat(name):
             spare = np.frombuffer(allocate(array.nbytes), array.dtype).reshape(array.shape)
-            read, written = repeating.confirmed(take, array, spare, np.copyto)
+            read, written = repeating.confirmed(take, array, spare, self._passes.copy)
         else:
             read, written = take(array)
         sound = seals.check(name, read) if fused else sound
