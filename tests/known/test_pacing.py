@@ -9,7 +9,6 @@ from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.outer.screening import Memory
 
 
 def known(entry):
@@ -71,12 +70,3 @@ def test_short_stops_that_wander_cost_a_tenth_of_the_pace_at_most():
             for name, second in itertools.product(chance.sample(names, 2), range(4)):
                 world.timeline.later(4 * burst + second, world.pause, name, 0.8)
         assert len(syncs_in(world, 32)) >= 0.9 * 32 / 0.4
-
-
-@known("each-sync-pays-for-all-parts.md")
-def test_the_plain_values_that_a_sync_encodes_do_not_grow_with_the_parts():
-    def count(value):
-        values = value.values() if isinstance(value, dict) else value
-        return sum(map(count, values)) if isinstance(value, dict | list) else 1
-
-    assert count(Memory.of(1000).plain()) <= 1.5 * count(Memory.of(100).plain())

@@ -56,6 +56,23 @@ def test_so_does_a_look_at_the_whole_state():
     assert lines(1000) < 1.1 * lines(10)
 
 
+def test_the_parts_kept_views_lie_among_the_others_in_order_and_follow_an_adoption():
+    torch = pytest.importorskip("torch")
+    from swarmfill.torch import StreamingDiLoCo
+
+    model = torch.nn.ParameterList([torch.randn(40), torch.randn(5, 7).T, torch.randn(3)])
+    model[1].requires_grad = model[2].requires_grad = False
+    optimizer = torch.optim.SGD([model[0]], 0.1)
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=4, precision=torch.float32)
+    synced = replica._synced
+    for _ in range(2):
+        capture = replica.state.capture()
+        wanted = [each.detach().contiguous().numpy().tobytes() for each in capture.tensors()]
+        assert [bytes(each) for each in capture.buffers()] == wanted
+        new = (torch.randn(20).numpy().data.cast("B") for _ in synced.names)
+        synced.adopt(dict(zip(synced.names, new, strict=True)))
+
+
 def test_the_medians_have_the_bytes_of_a_plain_list_through_any_changes():
     rng, plain = random.Random(1), [Offered()] * 20
     medians = Medians(plain)

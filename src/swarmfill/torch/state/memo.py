@@ -20,6 +20,7 @@ from swarmfill.torch.state.tensors import Flat, spec_of
 _SMALL_BYTES = 256 << 10
 """With tensors larger than this on average, making their views costs little beside reading them."""
 _IDLE_CAPTURES = 16
+_NONE = slice(0, 0)
 _BATCH = 2048
 """So many tensors are looked at in one turn at the interpreter lock, which takes about 1 ms."""
 _LOOKS: tuple[Callable[[torch.Tensor], Any], ...] = (
@@ -35,7 +36,7 @@ _LOOKS: tuple[Callable[[torch.Tensor], Any], ...] = (
 class LayoutMemo:
     """It refers to no tensor, so it keeps none alive. The `steady` ones never change their form."""
 
-    def __init__(self, fixed: tuple[str, ...], steady: slice) -> None:
+    def __init__(self, fixed: tuple[str, ...], steady: slice = _NONE) -> None:
         self._fixed, self._steady = fixed, steady
         self._last: tuple[Any, list[list[Any]], tuple[Tensor, ...], Places] = None, [], (), {}
 
