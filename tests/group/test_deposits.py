@@ -293,6 +293,9 @@ def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, mon
     def planned(planner, view, names, *rest):
         return plan(planner, view, [name for name in names if int(name[1:]) < 6], *rest)
 
+    def deferrals(worker):
+        return [each for each in worker.got(events.Deferred) if not each.may_offer]
+
     def add(group, source):
         (newcomer := group.add()).follow(source)
         (submit := newcomer.service.submit)(events.Admit())
@@ -300,7 +303,7 @@ def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, mon
         offer = newcomer.service.submit
 
         def commit(given):
-            if given.step >= max((each.slot for each in newcomer.got(events.Deferred)), default=0):
+            if given.step >= max((each.slot for each in deferrals(newcomer)), default=0):
                 return offer(given)
             slots, flaw = events.Slots(given.step, 1, 4 * VALUES, 1), events.Flaw.DECLARED
             return submit(replace(given, payload=b"", flaw=flaw, slots=slots, tickets=(0,)))
@@ -318,7 +321,7 @@ def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, mon
         for _ in range(8):  # A busy machine may end a series for another reason.
             workers.append(newcomer := add(group, workers[0]))
             await group.train(workers)
-            if newcomer.got(events.Deferred):
+            if deferrals(newcomer):
                 return
         pytest.fail("each newcomer has ended the series")
 

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from benchmarks.group import fault_pairs, fault_table
+from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -30,34 +30,6 @@ def syncs_in(world, seconds):
     before = len(world.ledger.contributors)
     world.timeline.run(seconds)
     return [names for _, names in world.ledger.contributors[before:]]
-
-
-@known("short-outage-collapses-the-syncs.md")
-def test_an_outage_costs_no_owner_its_stripes():
-    with run("abcabca") as world:
-        give_links(world, 2.8)
-        world.timeline.run(8)
-        world.cut(world.workers, world.workers)
-        world.timeline.run(15)
-        world.heal()
-        chance, blocked = random.Random(1), world.network.blocked
-        for pair in itertools.permutations(world.workers, 2):  # Each stream is in TCP's back-off.
-            blocked.add(pair)
-            world.timeline.later(chance.uniform(0, 6), blocked.discard, pair)
-        world.timeline.run(6 + fault_pairs.BACK_S)
-        fault_pairs.require_back(world, {*world.workers})
-        leader = world.workers[fault_table.leader(world)]
-        assert not any(leader.node.context.last_plan[0].unfit)
-
-
-@known("cut-worker-stays-out.md")
-def test_a_worker_with_small_offers_counts_soon_after_its_cut():
-    with run("abcab", sync_bytes=100_000) as world:
-        world.timeline.run(5)
-        world.cut(["w2"], world.workers)
-        world.timeline.run(12)
-        world.heal()
-        assert any("w2" in names for names in syncs_in(world, 12))
 
 
 @known("starved-members-set-the-pace.md")

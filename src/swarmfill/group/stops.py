@@ -34,10 +34,10 @@ class Stops:
         self._share, self._is_starved = 0.0, False
 
     def stopped(self, for_s: float, now: float) -> None:
-        self._share = 1 - (1 - self._share_at(now)) * math.exp(
-            -min(for_s, _MOST_COUNTED_S) / _LATELY_S
-        )
-        self._is_starved |= self._share > _STARVED
+        kept = math.exp(-min(for_s, _MOST_COUNTED_S) / _LATELY_S)
+        share = 1 - (1 - self._share_at(now)) * kept
+        # No more is remembered, so it is back about ten seconds after its last stop.
+        self._share, self._is_starved = min(share, _STARVED), self._is_starved or share > _STARVED
         self._last_at = self._last_at[1], now
 
     def running(self, now: float) -> Running:

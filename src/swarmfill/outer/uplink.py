@@ -24,6 +24,8 @@ class Uplink:
         self.is_thin = False
         self.first_sync = 0
         """The sums of earlier ones have begun without this worker."""
+        self.excused_to = 0
+        """No step before this sync has waited for its offers."""
         self._settled = 0
         """It has told the owners that it offers to no sync before this but those it has chosen."""
         self._left_at = -math.inf
@@ -53,7 +55,7 @@ class Uplink:
 
     def forget(self) -> None:
         """The group may go back to an earlier sync."""
-        self.first_sync = self._settled = 0
+        self.first_sync = self.excused_to = self._settled = 0
 
     def deposited(self, sync: int, now: float) -> None:
         self._unshipped = self._unshipped | {sync: now}
@@ -71,7 +73,7 @@ class Uplink:
 
     def missed(self, sync: int, deposited: Collection[int], period_s: float, now: float) -> None:
         """That sync has taken place without the offer that was deposited for it."""
-        if self.is_thin or not period_s:
+        if self.is_thin or not period_s or sync < self.excused_to:
             return
         took_s = self._times_s[-1]
         if sync in self._unshipped:

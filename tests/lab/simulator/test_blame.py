@@ -5,7 +5,8 @@ from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.blame import beside_a_hidden_joiner, named_within
 from tests.lab.simulator.nats import labs
-from tests.lab.simulator.staging import contributors, take_steps, view
+from tests.lab.simulator.staging import contributors, group, take_steps, view
+from tests.lab.simulator.stripes import REGIONS, slow_down
 
 
 def test_a_member_does_not_rest_for_the_wait_that_a_joiner_behind_nat_has_caused():
@@ -35,3 +36,22 @@ def test_a_joiner_that_reaches_neither_its_parent_nor_its_owners_is_not_taken_fo
     first = view(world).step + 1
     take_steps(world, 6)
     assert all("far" in contributors(world, step) for step in range(first, first + 5))
+
+
+def test_a_thin_leader_whose_link_is_not_timed_does_not_blame_its_neighbor():
+    hosts = [Host(f"w{n}", region, gbps=10) for n, region in enumerate("aabbb")]
+    with streaming(hosts, 2_000_000, 18, 0) as world:
+        world.network.is_metered = False
+        world.timeline.run(6)
+        leader = fault_table.leader(world)
+        fault_table.throttle(world, {leader: fault_table.needed_gbps(world)})
+        assert named_within(world, 15) <= {leader}
+
+
+def test_a_link_that_an_overlapped_update_fills_by_three_quarters_keeps_counting():
+    for seed in range(1, 8):
+        world = group(REGIONS, seed, striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
+        take_steps(world, 12)
+        slow_down(world, "w1", 1.0)
+        take_steps(world, 12)
+        assert "w1" in contributors(world, view(world).step)

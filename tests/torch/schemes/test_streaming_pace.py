@@ -153,3 +153,22 @@ def test_a_run_keeps_pace_if_its_links_carry_the_bytes(crossings_s, gbps):
 def test_a_stall_of_five_seconds_costs_nothing_and_the_steps_shorten_again(gbps):
     waited_s, carried = play(lambda at, syncs: 0.26 + syncs * 0.288 / gbps + 5 * (at == 50))
     assert waited_s == 0 and max(carried[50:60]) == 11 and carried[-1] <= carried[49] + 1
+
+
+def test_trainers_that_were_stopped_in_a_backlog_do_not_slow_the_pace():
+    pace = pace_at_zero(0.5, [0.5, 0.5])
+    pace.sending(0, 0)
+    pace.heard(5, [(0.5, -5, 0)] * 3, synced=5)  # The pace is now 15 steps past the coming sync.
+    pace.resumed(5)
+    assert (pace.behind(5, -15), pace.behind(5, -7)) == (0, 8)
+    assert pace.sending(5, -7, behind=8) == pace.sending(5, -15) > pace.sending(5, -7)
+    pace.heard(5, [(0.5, -3.5, 8), (0.5, -3.5, 8), (0.5, -7.5, 0)], synced=5)
+    assert pace.behind(5, -2) == 8
+
+
+def test_the_pace_is_never_ahead_of_every_trainer_nor_of_the_median_without_a_backlog():
+    pace = pace_at_zero(0.5, [0.5, 0.5])
+    assert pace.behind(0, 5) == 0
+    pace.sending(0, 0)
+    pace.heard(0, [(0.5, -3.5, 8)] * 3, synced=1)
+    assert pace.behind(0, -6) == 0

@@ -67,7 +67,7 @@ class Attempts:
         self.holders = 0
         """The ranks that hold the total of this plan."""
         self.receivers = self._below = 0
-        self._awaits_gradient = self._holds_another = False
+        self._awaits_gradient = self._holds_another = self._was_counted_on = False
         self.slack_s: float | None = None
         self._followed_at = self._started_at = self._moved_at = 0.0
         self._offered_at = math.inf
@@ -205,6 +205,9 @@ class Attempts:
             context.routes = stripes.routes(view, plan, me)
         if me in plan.starts:
             context.outputs.append(Deferred(plan.starts[me]))
+        self._was_counted_on |= self._awaits_gradient
+        if mask and plan.offer_bytes and not self._was_counted_on:
+            context.outputs.append(Deferred(plan.slots.stop, may_offer=True))
         if self._awaits_gradient and contribution:
             self._enter(plan, contribution)
         elif self._awaits_gradient:  # Its trainer may still be applying the last step.

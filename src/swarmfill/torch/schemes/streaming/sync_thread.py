@@ -109,6 +109,9 @@ class StreamingSyncThread(SyncThread):
                 ahead = max(ahead, pace.syncs)
             paced = step + pace.behind(time.monotonic(), schedule.step_after(coming + 1) - step)
             furthest = max(schedule.syncs_by(paced + pace.may_overrun), coming + ahead)
+            if self._consignor.is_ahead:  # Each copy is soon encoded, so more can follow then.
+                reached = schedule.syncs_by(step + pace.may_overrun)
+                furthest = min(furthest, max(reached, coming + len(self._box.staged) + _MAX_AHEAD))
             # Only another worker can bring a sync about before this one has reached it.
             end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
             end = min(end, collected + schedule.parts)
