@@ -99,23 +99,38 @@ def test_nobody_rests_if_most_machines_are_starved():
     assert_needs_its_rule(story, Judge, "starved", lambda _, fitful: {*fitful})
 
 
+@contextlib.contextmanager
+def after_an_outage(back_off_s):
+    """Links have 2.8 times the needed rate. Each stream is in TCP's back-off for a while."""
+    with run("abcabca") as world:
+        gbps = 2.8 * fault_table.needed_gbps(world)
+        fault_table.throttle(world, dict.fromkeys(world.workers, gbps))
+        world.timeline.run(3)
+        world.cut(world.workers, world.workers)
+        world.timeline.run(15)
+        world.heal()
+        for pair in itertools.permutations(world.workers, 2):
+            world.network.blocked.add(pair)
+            world.timeline.later(back_off_s(pair), world.network.blocked.discard, pair)
+        yield world
+
+
+def has_unfit(world):
+    return any(world.workers[fault_table.leader(world)].node.context.last_plan[0].unfit)
+
+
+def test_everybody_is_soon_back_after_an_outage():
+    chance = random.Random(1)
+    with after_an_outage(lambda _: chance.uniform(0, 6)) as world:
+        world.timeline.run(6 + fault_pairs.BACK_S)
+        fault_pairs.require_back(world, {*world.workers})
+
+
 def test_an_outage_costs_no_owner_its_stripes():
     def story():
-        with run("abcabca") as world:
-            gbps = 2.8 * fault_table.needed_gbps(world)
-            fault_table.throttle(world, dict.fromkeys(world.workers, gbps))
-            world.timeline.run(3)
-            world.cut(world.workers, world.workers)
-            world.timeline.run(15)
-            world.heal()
-            chance, blocked = random.Random(1), world.network.blocked
-            for pair in itertools.permutations(world.workers, 2):  # Each is in TCP's back-off.
-                blocked.add(pair)
-                world.timeline.later(chance.uniform(0, 6), blocked.discard, pair)
-            world.timeline.run(6 + fault_pairs.BACK_S)
-            fault_pairs.require_back(world, {*world.workers})
-            leader = world.workers[fault_table.leader(world)]
-            assert not any(leader.node.context.last_plan[0].unfit)
+        with after_an_outage(lambda pair: 8 * ("w1" in pair)) as world:
+            world.timeline.run(10)
+            assert not has_unfit(world)
 
     assert_needs_its_rule(story, Remedies, "_is_backing_off", lambda _: False)
 
