@@ -18,10 +18,6 @@ from typing import Generic, Protocol, TypeVar
 from swarmfill.group.allreduce.stripes import Awaited, Circuit
 from swarmfill.group.exchange import Duty, Exchange
 
-_DEPTH = 24
-"""So many slots travel at once, or the step's if those are more. They cover the six hops, and
-further ones would only take the links from those that are needed first."""
-
 _Duties = tuple[Duty, ...]
 
 
@@ -80,9 +76,13 @@ class Series(Generic[J]):
         return Awaited((*terms,), (*totals,))
 
     def travelling(self) -> Iterator[J]:
-        """Those to add for, the most urgent first."""
-        unfinished = itertools.dropwhile(lambda job: job.circuit.complete, self.jobs.values())
-        return itertools.islice(unfinished, max(_DEPTH, len(self.exchange.plan.slots)))
+        """Those to add for, the most urgent first.
+
+        A new series has cold edges and may soon end, so the sums of its first step go alone.
+        """
+        is_first = not self.exchange.plan.began and not all(j.circuit.complete for j in self.due)
+        jobs = self.due if is_first else self.jobs.values()
+        return itertools.dropwhile(lambda job: job.circuit.complete, jobs)
 
 
 def _are_alike(old: _Duties, new: _Duties) -> bool:
