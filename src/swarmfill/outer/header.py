@@ -37,8 +37,6 @@ class Header(NamedTuple):
     step_s: float = 0.0
     left_s: float = 0.0
     """The seconds until its trainer reaches the first of those syncs."""
-    behind: int = 0
-    """By how many of its steps it trails the group's pace, while the syncs trail that too."""
     idle: bool = False
     """Its trainer's last commit had no gradient."""
     spoiled: bool = False
@@ -61,6 +59,8 @@ class Header(NamedTuple):
     """See `OuterState.idle_steps`."""
     rests: bool = False
     """The sampler had no batch for its trainer's last commit."""
+    behind: int = 0
+    """By how many of its steps it trails the group's pace, while the syncs trail that too."""
     recipe: Recipe | None = None
     """Its own, if that is to replace the run's."""
 

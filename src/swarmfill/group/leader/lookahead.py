@@ -27,10 +27,21 @@ _SPARE_SLOTS = 4
 _FEW_SLOTS = 2
 """With no more in a step, little is under way. It is summed again for a newcomer, who then counts
 at once."""
+_SHORT_SLOTS, _SHORT_S = 5, 2.0
+"""A step needs no more than both to hide its round trips."""
 
 
 def _slots_ahead(offer_bytes: int, count: int) -> int:
     return min(count + _SPARE_SLOTS, _AHEAD_BYTES // offer_bytes, MAX_DEPOSITS - count)
+
+
+def next_length(plan: StripePlan | None, asked: int) -> int:
+    """Of the step after that plan's. A long one hides slow members, but is dear to sum again.
+    So it may follow only a step in which nothing was."""
+    if not (plan and plan.offer_bytes) or plan.series[0] < plan.round or asked % plan.offer_bytes:
+        return asked
+    count = max(_SHORT_SLOTS, int(_SHORT_S * plan.needed_rate / plan.offer_bytes))
+    return min(asked, count * plan.offer_bytes) if plan.needed_rate else asked
 
 
 def open_bytes(offer_bytes: int, count: int) -> int:
