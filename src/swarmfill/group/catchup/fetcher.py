@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -97,6 +98,8 @@ class Fetcher:
         """By peer: the record of which it last sent a slice."""
         self._pinged_at: dict[str, float] = {}
         """By peer: when the oldest ping that it has yet to answer was sent."""
+        self._pings: dict[str, deque[float]] = {}
+        """By peer: when each of those was sent. The answers queue behind its slices."""
         self._held: dict[tuple[str, Fetch], float] = {}
         """The peers' requests for slices that have yet to come here, and when each was made."""
 
@@ -324,30 +327,38 @@ class Fetcher:
         One that answers its pings is most likely waiting for the shared link, as everybody is. To
         fetch its pieces a second time would only fill that link further.
         """
-        now, index = self._context.clock.now, download.record.index
+        now, index, sharers = self._context.clock.now, download.record.index, self.sharers
         download.oldest_since = min(download.oldest_since, now)
         overdue = {n: each for n, each in download.asked.items() if now - each[1] > _PING_S}
         if overdue and now - download.pinged_at > _PING_S:
             download.pinged_at = now
             for start, (address, _) in overdue.items():
                 self._pinged_at.setdefault(address, now)
+                if sharers.is_tree and address in self._answered:
+                    self._pings.setdefault(address, deque()).append(now)
                 self._context.send(self._context.peers.at(address), Fetch(index, start, start))
                 # A peer drops requests until it has a view, and then answers only later ones.
                 if self._answered.get(address, math.inf) > index:
                     self._ask_peer(address, download, start)
         for address, asked_at in overdue.values():
-            silence_s = _SILENCE_S if address in self._answered else _PEER_WAIT_S
-            silence_s += self._context.clock.allowance_s
+            allowance_s, pings = self._context.clock.allowance_s, self._pings.get(address)
+            if pings and now - pings[0] > _SILENCE_S + allowance_s:
+                sharers.was_clogged(address)
+            is_known = address in self._answered and not sharers.is_tree
+            silence_s = allowance_s + (_SILENCE_S if is_known else _PEER_WAIT_S)
             is_silent = now - self._pinged_at.get(address, now) > silence_s
-            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S
+            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S and not sharers.is_tree
             if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
+                self._pings.pop(address, None)
                 self.sharers.was_late(address)
 
     def _take_from_peer(self, address: str, answer: Slice, payload: Payload) -> None:
         """A late answer is still welcome, unless the members have been asked meanwhile."""
         download = self._downloads.get(answer.index)
         self._pinged_at.pop(address, None)
+        if answer.stop == answer.start and (pings := self._pings.get(address)):
+            pings.popleft()
         if not download or answer.start not in download.asked or answer.stop == answer.start:
             return
         if len(payload) == (piece := download.piece_at(answer.start)).stop - piece.start:

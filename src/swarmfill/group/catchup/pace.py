@@ -14,6 +14,7 @@ from swarmfill.group.log.records import View
 CLOSE_STEPS = 2
 """A learner this near to the group's step has caught up."""
 _CROWDED_S = 1.5
+_RELAYED_S = 8.0
 _DROWNED_S = 3.0
 _WARM_UP_S = 1.0
 """New links and their slow start come first, and are no part of a trial."""
@@ -69,6 +70,8 @@ class LearnerPace:
         self.pulled_bytes: dict[str, int] = {}
         self.behind_s = 0.0
         """How long ago it first heard of the oldest step that it lacks."""
+        self.is_relayed = False
+        """Its updates pass through several learners, so their delay says little of its own link."""
         self._announced: deque[tuple[int, _Count]] = deque(maxlen=1 << 14)
         self._crowded = False
         self._trial: _Trial | None = None
@@ -106,7 +109,7 @@ class LearnerPace:
         self._lagging_since = self._lagging_since or now
         if trial and trial.failed:
             self._crowd(False)  # A pull that is held cannot say what it has received.
-        elif self.behind_s > _CROWDED_S or lacking_bytes > self._context.log.cap_bytes // 2:
+        elif self._is_held_up(members) or lacking_bytes > self._context.log.cap_bytes // 2:
             self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
         else:
             self.unheard(now - self._heartbeat_seen_at)
@@ -132,6 +135,12 @@ class LearnerPace:
         carried = sum(last.since(first)) / took_s
         lag = last_step - first_step + 1
         return Shortfall(needed, carried, lag) if 0 < _PULL_MARGIN * carried < needed else None
+
+    def _is_held_up(self, members: list[Peer]) -> bool:
+        """A member's heartbeats wait in this learner's link, and behind the slices that it sends."""
+        if not self.is_relayed or self.behind_s > _RELAYED_S:
+            return self.behind_s > _CROWDED_S
+        return self._context.clock.now - max(each.echo for each in members) > _CROWDED_S
 
     def _note_delay(self, step: int, foremost: Peer, count: _Count) -> None:
         now, announced = self._context.clock.now, self._announced

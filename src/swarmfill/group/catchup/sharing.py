@@ -1,8 +1,8 @@
 """Learners that are near each other fetch each slice of an update from the members only once.
 
-Every slice ranks them in one order. A learner asks the first that is ahead of itself, which answers
-as soon as it has the slice, and the first of all asks the members. So no requests form a circle,
-even while the learners know different peers. See journal/swarm.md.
+Every slice ranks them in one order. A learner asks one that is ahead of itself, which answers as
+soon as it has the slice, and the first of all asks the members. So no requests form a circle, even
+while the learners know different peers. See journal/swarm.md and journal/one-wave.md.
 """
 
 from __future__ import annotations
@@ -14,9 +14,21 @@ from swarmfill.bulk.rendezvous import priority
 from swarmfill.group.context import Context
 
 _FIRST_REST_S, _LONGEST_REST_S = 2.0, 600.0
+_CLOGGED_S = 20.0
 _STAR_PEERS = 16
-"""With more peers a learner asks its own region first, so that a slice enters each region once.
-With fewer, that further hop costs more than it saves. See journal/lone-founder.md."""
+"""Up to so many all ask the first, since a further hop would cost them more than it saves."""
+
+
+def sources(own: str, peers: Collection[str], far: Collection[str], number: int) -> list[str]:
+    """The peers that are ahead of this learner for that slice, in the order in which it asks them.
+
+    It chooses its parent by a hash of the two, so few links change when a learner comes or goes.
+    """
+    ranks, own_rank = {each: priority(each, number) for each in peers}, priority(own, number)
+    ahead = sorted((each for each in peers if ranks[each] > own_rank), key=lambda n: -ranks[n])
+    if len(peers) <= _STAR_PEERS:
+        return ahead
+    return sorted(ahead, key=lambda each: (each in far, -priority(own + each, number)))
 
 
 class Sharers:
@@ -26,8 +38,15 @@ class Sharers:
         self._far: frozenset[str] = frozenset()
         self._ahead: dict[int, list[str]] = {}
         """By slice: the peers that come before this learner."""
+        self._clogged_at: dict[str, float] = {}
+        """When each peer last had a backlog for this learner."""
         self._rests: dict[str, tuple[float, float]] = {}
         """Of each peer that has been late: until when it is not asked, and for how long that is."""
+
+    @property
+    def is_tree(self) -> bool:
+        """Whether a slice takes several hops, so that most late peers only wait for another."""
+        return len(self.addresses) > _STAR_PEERS
 
     def replace(self, addresses: Iterable[str], far: Iterable[str] = ()) -> None:
         new = frozenset(addresses) - {self._context.me.address}, frozenset(far)
@@ -37,19 +56,20 @@ class Sharers:
     def first(self, number: int, passed: Collection[str]) -> str | None:
         """Whom to ask for that slice of an update. None stands for the members."""
         if number not in self._ahead:
-            ranks = {each: priority(each, number) for each in self.addresses}
-            own = priority(self._context.me.address, number)
-            ahead = (each for each, rank in ranks.items() if rank > own)
-            far = self._far if len(self.addresses) > _STAR_PEERS else ()
-            self._ahead[number] = sorted(ahead, key=lambda each: (each in far, -ranks[each]))
+            self._ahead[number] = sources(self._context.me.address, self.addresses, self._far, number)
         usable = (a for a in self._ahead[number] if a not in passed and self.is_usable(a))
-        return next(usable, None)
+        calm_at = self._context.clock.now - _CLOGGED_S
+        return min(usable, key=lambda a: max(self._clogged_at.get(a, calm_at), calm_at), default=None)
 
     def is_usable(self, address: str) -> bool:
         peer = self._context.peers.table.get(address)
         if peer and (peer.refused or peer.foreign):
             return False
         return self._context.clock.now >= self._rests.get(address, (-math.inf, 0.0))[0]
+
+    def was_clogged(self, address: str) -> None:
+        """Any other peer is asked before it, but the members are not."""
+        self._clogged_at[address] = self._context.clock.now
 
     def was_late(self, address: str) -> None:
         """Each rest is twice as long as the last."""

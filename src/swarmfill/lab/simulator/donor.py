@@ -29,7 +29,7 @@ class Donor:
     ) -> None:
         self._world, self._node, self._lane = world, node, lane
         self._name = node.context.me.name
-        self._server = ShardServer(Membership(self), tell)
+        self._server = ShardServer(Membership(self), tell, world.job.source_bytes)
         self._sessions: dict[Line, Session] = {}
         self._settle_at = 0.0
 

@@ -220,6 +220,7 @@ class Pulls:
             address=worker.name,
             wall=self._wall,
             source_bytes=self._world.job.source_bytes,
+            region=worker.sidecar.host.region,
         )
         return self._terms
 

@@ -59,6 +59,7 @@ class Puller:
         discovery: bool = False,
         state_reader: StateReader | None = None,
         address: str | None = None,
+        region: str = "",
         authority: str | None = None,
         salvage: bool = False,
         trains: bool = False,
@@ -73,7 +74,7 @@ class Puller:
             raise ConfigError(f"The shard count must be at least 1, not {shards}.")
         options = discovery, salvage, authority, address if state_reader else None
         terms = Terms(credentials.name, listed, secrets.token_bytes(16), run, 0, *options)
-        self._terms = terms._replace(wall=wall, trains=trains)
+        self._terms = terms._replace(wall=wall, trains=trains, region=region)
         self._shards, self._state_reader, self._patience_s = shards, state_reader, patience_s
         self._dialer, self._on_wait = dialer or Dialer(credentials), on_wait
         self._drive: Drive[Any] | None = None

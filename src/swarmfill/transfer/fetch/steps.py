@@ -31,6 +31,7 @@ class Position(NamedTuple):
     claims: frozenset[int] = frozenset()
     saved: wire.Runs | None = None
     lacking_runs: wire.Runs | None = None
+    queued: bool = False
 
     @classmethod
     def of(cls, reached: wire.Reached, now: float, rtt_s: float, last: Position | None) -> Position:
@@ -42,7 +43,7 @@ class Position(NamedTuple):
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
         versions = reached.versions or (last.versions if last else UNVERSIONED)
         more = reached.stride, versions, frozenset(reached.claims), reached.saved, reached.lacking
-        return cls(reached.step, began_at, reached.period_s, *rest, *more)
+        return cls(reached.step, began_at, reached.period_s, *rest, *more, reached.queued)
 
     def version(self, layout: bytes, part_group: int) -> int:
         return self.versions.of(layout, part_group, self.step)

@@ -39,6 +39,8 @@ class Offer(NamedTuple):
     peer: bool = False
     """It is another joiner, or was one until lately."""
     near_peer: bool = False
+    queued: bool = False
+    """It is a lone founder, and others have their turn."""
 
 
 class Supplier:

@@ -35,6 +35,8 @@ _CROSSING_S = 0.3
 """Claims that are heard within this time of each other were made independently."""
 _FEW_DRAFTS, _OPEN_S = 8, 4.0
 """Beyond a few, the drafts at peers hold no more than the joiner's link may carry in this time."""
+_CROWDS_DRAFTS, _CROWDS_OPEN_S = 5, 0.3
+"""The same where peers give turns, so that no draft waits in a peer's queue."""
 _LASTING = 8
 """There is a choice of so many part groups, so that joiners still differ in what they fetch."""
 _LARGE_SHARE = 0.15
@@ -60,6 +62,11 @@ class SwarmPlanner(Planner):
         """The number of shards in the largest part group."""
         self.waited_at = -math.inf
         """When this joiner last sat idle, waiting for a part group that a peer had claimed."""
+        self.takes_turns = False
+        """It is one of a lone founder's crowd."""
+        self._held_nearby = frozenset[int]()
+        self.wanted: set[str] = set()
+        """The names of those from whom it would order a part group if it were its turn."""
         self._ranks = [-each for each in self._priorities_of(self._address)]
         sizes = enumerate(ledger.shape.part_group_bytes)
         self._large = {n for n, size in sizes if size > _LARGE_SHARE * ledger.shape.nbytes}
@@ -112,7 +119,8 @@ class SwarmPlanner(Planner):
 
     def _assign(self) -> None:
         ledger, suppliers = self._ledger, self.donors.values()
-        if self.size == 1 and not (self._from_peers or any(d.offer.peer for d in suppliers)):
+        is_crowd = self._from_peers or any(d.offer.peer or d.offer.queued for d in suppliers)
+        if self.size == 1 and not is_crowd:
             self.importers = [*suppliers]
             super()._assign()
             self._lone_drafts = {*ledger.drafts.values()} if not self._import_bytes else set()
@@ -124,8 +132,11 @@ class SwarmPlanner(Planner):
             self._from_peers |= dict.fromkeys((peer.queue | peer.planned).values(), peer)
         self._drop_slow_peers(peers)
         self._drop_duplicate_imports(near)
+        local = (d.held for d in peers if self.takes_turns and d.flow.reading.rtt_s <= FAR_S)
+        self._held_nearby = frozenset[int]().union(*local)
         self._fetch_from(peers)
         self._relieve_importers(peers)
+        self._want_turns(peers)
         self._import(peers, near)
         self.imported |= {n for n, draft in ledger.drafts.items() if draft not in self._from_peers}
         self.imported -= ledger.free
@@ -151,11 +162,26 @@ class SwarmPlanner(Planner):
                 peer.push(self._now, next(iter(peer.planned)))
                 hungry = peer.appetite_bytes > 0
 
+    def _want_turns(self, peers: Sequence[Supplier]) -> None:
+        """With enough under way it keeps its places, and passes on each turn that comes."""
+        free, is_full = self._ledger.free, self._has_enough_open()
+        self.wanted = {
+            each.name
+            for each in peers
+            if (not is_full or (each.offer.queued and each.name in self.wanted))
+            and any(self._can_give(each, n) for n in self._sought(each) & free)
+        }
+
+    def _sought(self, peer: Supplier) -> frozenset[int]:
+        """A far peer's streams fill queues, so it is asked only for what the region lacks."""
+        return peer.held - self._held_nearby if peer.flow.reading.rtt_s > FAR_S else peer.held
+
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier], holders: Counter[int]) -> bool:
         """Begins the part group with the fewest `holders`, so that it soon has more sources."""
-        if self._has_enough_open():
+        if peer.offer.queued or self._has_enough_open():
             return False
-        options = [n for _, n in self._free if n in peer.held]
+        sought = self._sought(peer)
+        options = [n for _, n in self._free if n in sought]
         lasting = self._lasting(peer, options)
         options.sort(key=lambda n: (n not in lasting, holders[n], -self._ranks[n]))
         if (part_group := next((n for n in options if self._can_give(peer, n)), None)) is None:
@@ -171,7 +197,8 @@ class SwarmPlanner(Planner):
         """The peers share the joiner's link, so with more drafts each would only take longer."""
         rate = self._intake.ceiling if self._intake.ceiling < math.inf else JUMP_RATE
         open_bytes = sum(self._shape.part_group_bytes[each.part_group] for each in self._from_peers)
-        return len(self._from_peers) >= _FEW_DRAFTS and open_bytes > rate * _OPEN_S
+        few, open_s = (_CROWDS_DRAFTS, _CROWDS_OPEN_S) if self.takes_turns else (_FEW_DRAFTS, _OPEN_S)
+        return len(self._from_peers) >= few and open_bytes > rate * open_s
 
     def _lasting(self, peer: Supplier, part_groups: Sequence[int]) -> set[int]:
         """Those that were written last. Where parts are written in turn, they will last longest.
@@ -193,6 +220,7 @@ class SwarmPlanner(Planner):
     def _relieve_importers(self, peers: Sequence[Supplier]) -> None:
         """A peer that has nothing else to give takes over an import that would come far later."""
         idle = (d for d in peers if d.offer.near_peer and not (d.owed_bytes or d.flow.young))
+        idle = (each for each in idle if not each.offer.queued)
         members = (d for d in self.importers if not (d.offer.peer or d.flow.young))
         slow = [each for each in members if each.end_s() > _SLOWER_S]
         for peer in idle if slow else ():
@@ -224,7 +252,9 @@ class SwarmPlanner(Planner):
             return False
         size = self._shape.part_group_bytes[part_group]
         others = (
-            d.finish_s(size) for d in peers if d is not peer and self._can_give(d, part_group)
+            d.finish_s(size)
+            for d in peers
+            if d is not peer and not d.offer.queued and self._can_give(d, part_group)
         )
         return end_s > _SLOWER * min([size / self._import_rate, *others]) + _SLOWER_S
 
@@ -276,6 +306,7 @@ class SwarmPlanner(Planner):
         members = [each for each in suppliers if not each.offer.peer]
         if sum(d.offer.most_shards if d.offer.position else math.inf for d in members) < needed:
             members = [each for each in suppliers if not each.partial]
+        members = [each for each in members if not each.offer.queued] or members
         far = [each for each in members if each.flow.reading.rtt_s >= FAR_S]
         far.sort(key=lambda d: (d.stalled, priority(f"{self._name} {d.name}", 0)))
         spare = far[math.ceil(_JOINERS_PER_DONOR * len(far) / self.size) :]
@@ -287,6 +318,9 @@ class SwarmPlanner(Planner):
         """The usual rules share out the next few part groups among the importers."""
         sizes, importers = self._shape.part_group_bytes, self.importers
         wanted = self._importable(peers, near) if any(d.is_hungry for d in importers) else []
+        self.wanted.update(each.name for each in importers if wanted)
+        if wanted and all(each.offer.queued for each in importers):
+            wanted, self.waited_at = [], self._now
         if self._silent and not near and self._import_s < _MEETING_S:
             del wanted[max(0, len(importers) - len(self._ledger.drafts)) :]
         ahead_bytes = sum(each.ahead_bytes for each in importers)
@@ -311,7 +345,9 @@ class SwarmPlanner(Planner):
         covered = set[int]().union(*held, *(each.claims - self._large for each in near))
         if uncovered := [n for n in free if not (n in covered or self._is_presumed_claimed(n))]:
             far = set[int]().union(*(d.held | d.claims for d in peers if not d.offer.near_peer))
-            return sorted(uncovered, key=far.__contains__)
+            positions = (d.offer.position for d in self.importers if not d.offer.peer)
+            given = frozenset[int]().union(*(each.claims for each in positions if each))
+            return sorted(uncovered, key=lambda n: n in far or n in given)
         givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
         # One that owes nothing by now has been passed over, whatever rate might be hoped of it.
         rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers if d.owed_bytes)
@@ -349,6 +385,7 @@ class SwarmPlanner(Planner):
         """Two joiners may claim a part group before either has heard the other."""
         ledger, shape = self._ledger, self._shape
         began, self._began_at = self._began_at, {}
+        is_queued = any(each.offer.queued for each in self.importers)
         for part_group, draft in list(ledger.drafts.items()):
             if draft in self._from_peers or part_group in self._large:
                 continue
@@ -361,5 +398,5 @@ class SwarmPlanner(Planner):
             began_at = self._began_at[draft] = began.get(draft, self._now)
             yields |= bool(rivals) and self._now - began_at > _CROSSING_S
             # What it had ordered before it knew of the swarm, every other joiner has ordered too.
-            if yields or (draft in self._lone_drafts and self._swarm):
+            if yields or (draft in self._lone_drafts and (self._swarm or is_queued)):
                 self._start_again(draft, "a peer imports it", failed=False)

@@ -23,12 +23,15 @@ from swarmfill.transfer.serve.orders import Orders, Outlet, SinkOrders
 from swarmfill.transfer.serve.pool import ShardPool
 from swarmfill.transfer.serve.session import Session
 from swarmfill.transfer.serve.stock import Stock
+from swarmfill.transfer.serve.turns import Turns
 from swarmfill.transfer.versions import UNVERSIONED
 
 SHARED_S = 20.0
 """Until this age a copy of the whole state is offered to other joiners. Then it drains."""
 SEATS = 64
 """The newcomers that it serves at once, which is as many as one swarm holds."""
+FOUNDERS_SEATS = 192
+"""Those of a run's only member, if its joiners can take turns. Nobody else could serve them."""
 _SHRINK_S = 0.5
 _NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.01, 0.5
 """How often it looks for news, such as of its pool's room. A step is told at once."""
@@ -70,8 +73,14 @@ class _SharedNews(NamedTuple):
 class ShardServer:
     """Call `settle` after each event, and again after the time that it returns."""
 
-    def __init__(self, membership: Membership, tell: Callable[[ipc.ToReader], None]) -> None:
-        self._membership, self._tell = membership, tell
+    def __init__(
+        self,
+        membership: Membership,
+        tell: Callable[[ipc.ToReader], None],
+        source_bytes: int = wire.SOURCE_BYTES,
+    ) -> None:
+        self._membership, self._tell, self._source_bytes = membership, tell, source_bytes
+        self._turns = Turns()
         serials = itertools.count()
         self.orders, self._inquiries = Orders(serials, tell), Inquiries(membership, serials, tell)
         self.sessions: list[Session] = []
@@ -122,6 +131,7 @@ class ShardServer:
             session.send(self._membership.pass_on(session.number))
             return
         self.sessions.append(session)
+        self._gather()
         if session.request.address and not (session.is_local or session.request.waits):
             session.beside = tuple(self._membership.beside(session.request.address)[:_BESIDE])
         if session.outlet and (address := session.request.address) and address not in self._joiners:
@@ -134,7 +144,18 @@ class ShardServer:
         """Only newcomers do. A repair or a checkpoint never waits behind a crowd."""
         if not _is_newcomer(session) or self._objection(session):
             return False
-        return sum(map(_is_newcomer, self.sessions)) >= SEATS
+        seats = FOUNDERS_SEATS if self._is_only_source() else SEATS
+        return sum(map(_is_newcomer, self.sessions)) >= seats
+
+    def _is_only_source(self) -> bool:
+        """Whether it is the only member, and its state is worth passing from joiner to joiner."""
+        if not (pool := self.orders.pool) or pool.made.obstacle or self._membership.others():
+            return False
+        return pool.made.state_bytes >= wire.CROWDS_PEERS * self._source_bytes
+
+    def _gather(self) -> None:
+        newcomers = [each for each in self.sessions if each.outlet and _is_newcomer(each)]
+        self._turns.gather(newcomers, self._is_only_source())
 
     def measured(self, free_bytes: int) -> None:
         """A slow checkpoint may take half of the memory that was free when it came.
@@ -159,6 +180,8 @@ class ShardServer:
             if session.account:
                 self.orders.close(session.account)
             self._inquiries.close(session)
+            self._turns.close(session)
+            self._gather()
 
     def ask(self, session: Session, question: wire.Question, now: float) -> None:
         """Handles one of a joiner's questions. Raises `ProtocolError` if it sends too many."""
@@ -171,6 +194,8 @@ class ShardServer:
                 self._inquiries.ask(session, question, self.sessions)
                 if isinstance(question, wire.Watch) and question.seconded:
                     self._membership.ask_seconds(question.step or 0)
+            case wire.Queue(is_wanted=is_wanted):
+                self._turns.wants(session, is_wanted)
             case wire.Reserve(shards=shards):
                 session.reserved = shards
             case wire.Stay(step=step) if session.may_stay:
@@ -200,6 +225,7 @@ class ShardServer:
                 window_bytes = 0  # It will most likely get these shards from somebody nearer.
             session.steer(Steering(window_bytes, width, rate))
         self.orders.order(account, order, now)
+        self._turns.ordered(session, order, now)
         for take in order.takes:
             if take.kept:
                 self._kept_since.setdefault(take.step, now)
@@ -258,6 +284,7 @@ class ShardServer:
         elif self.orders.pool:
             self.orders.pool.made = made
         self._told_at = 0.0
+        self._gather()
 
     def _clear_stock(self) -> None:
         if self.orders.stock:
@@ -303,6 +330,8 @@ class ShardServer:
             self.orders.restock()
         if pool := self.orders.pool:
             self._resize(pool, now)
+        if changed := self._turns.settle(now):
+            self._introduce(changed, now)
         if now >= self.news_at:
             self._told_at, self._has_parts_news = now, False
             for step in self._kept_since.keys() - {*self.snapshots}:
@@ -374,8 +403,11 @@ class ShardServer:
                 position = published.step, age_s, period_s, room
                 more = kept, published.lacking, session.throttle.is_deep, published.apply_s
                 claims = () if published.lacking is None else self._claims
+                is_queued = self._turns.is_queued(session)
+                if self._turns.crowd and not is_queued:
+                    claims = self._turns.given
                 steps = stride, published.versions, claims
-                reached = wire.Reached(session.number, *position, *more, *steps)
+                reached = wire.Reached(session.number, *position, *more, *steps, queued=is_queued)
                 self._tell_reached(session, _with_snapshot(reached, published, session.stay))
                 if in_full:
                     self._tell_opened(session, self._opened(pool, session, shared(pool)), now)
@@ -407,6 +439,8 @@ class ShardServer:
         learners = () if pool.made.obstacle else self._membership.learners()[:_PEERS]
         joiners = self._joiners if (crowd := self._crowd()) - self.arriving > 1 else ()
         peers = tuple(dict.fromkeys((*joiners, *learners)))
+        if named := dict(self._turns.crowd):
+            peers = tuple(each for each in peers if each not in named)
         return _SharedNews(self._membership.others(), peers, max(1, crowd))
 
     def _opened(self, pool: ShardPool, session: Session, shared: _SharedNews) -> wire.Opened:
@@ -431,6 +465,7 @@ class ShardServer:
             bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
             wire.GROUP_PROTOCOL,
             membership.descent(),
+            self._turns.crowd if _is_newcomer(session) else (),
         )
 
 
@@ -462,4 +497,5 @@ def _gist(reached: wire.Reached) -> object:
         reached.versions,
         reached.claims,
         reached.saved,
+        reached.queued,
     )

@@ -67,6 +67,7 @@ class Pullers:
             discovery=self._config.discovery,
             state_reader=state_reader,
             address=None if self._credentials.role is Role.OBSERVER else self._sidecar.address,
+            region=self._config.region,
             dialer=dialer,
             trains=True,
             wall=self._wall,
