@@ -10,7 +10,6 @@ from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.target import Target
 from swarmfill.state.tree import Tree
-from tests.lab.simulator.staging import group as simulated_group
 from tests.lab.simulator.staging import tight_group
 from tests.lab.simulator.swarms import Refill
 from tests.worker.groups import group as group
@@ -50,17 +49,6 @@ def test_a_joiner_takes_on_a_read_only_flag_that_apply_has_set(group):
         a.commit(np.ones(4))
         with swarmfill.standby(ours, id, group.config("b", neighbors=[a.address])):
             assert not ours["w"].flags.writeable
-
-
-@known("A joiner without a seat is served by nobody until the founder has a second member.")
-def test_a_joiner_beyond_the_founders_seats_pulls_from_those_that_have_one(monkeypatch):
-    monkeypatch.setattr("swarmfill.transfer.serve.server.SEATS", 2)
-    world = simulated_group("a", claim="exact", part_bytes=(1 << 17,) * 16, transfer_s=6.0)
-    world.fault("a crowd", "comes")
-    joiners = [world.join(Host(f"j{n}"), ["w0"]) for n in range(3)]
-    world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")
-    times_s = sorted(each.join_s for each in joiners)
-    assert times_s[-1] < 1.3 * times_s[0]
 
 
 @known("A joiner drops the orders that it gave alone as soon as it has any peer.")

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import logging
 import math
-from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -59,7 +58,7 @@ class _Download:
     pinged_at: float = 0.0
     oldest_since: float = math.inf
     most_at: float = math.inf
-    """When three quarters of it had come."""
+    """When three quarters of it had come, or in a tree half."""
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
     suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
@@ -98,8 +97,6 @@ class Fetcher:
         """By peer: the record of which it last sent a slice."""
         self._pinged_at: dict[str, float] = {}
         """By peer: when the oldest ping that it has yet to answer was sent."""
-        self._pings: dict[str, deque[float]] = {}
-        """By peer: when each of those was sent. The answers queue behind its slices."""
         self._held: dict[tuple[str, Fetch], float] = {}
         """The peers' requests for slices that have yet to come here, and when each was made."""
 
@@ -290,7 +287,8 @@ class Fetcher:
         download.slice_at(start)[:] = payload
         download.senders.add(sender)
         download.landed.add(start)
-        if 4 * len(download.landed) * download.slice_bytes >= 3 * download.size:
+        most = 0.5 if self.sharers.is_tree else 0.75
+        if len(download.landed) * download.slice_bytes >= most * download.size:
             download.most_at = min(download.most_at, self._context.clock.now)
         self.received_bytes += len(payload)
 
@@ -300,6 +298,8 @@ class Fetcher:
         """Asks the peers for their pieces, and the next in line for those of a late peer."""
         now, sharers = self._context.clock.now, self.sharers
         if download.is_shared:
+            if sharers.is_tree:
+                self._pass_stragglers(download)
             starts = [
                 start
                 for start, (address, _) in download.asked.items()
@@ -317,6 +317,18 @@ class Fetcher:
             else:
                 download.gaps = sorted([*download.gaps, *download.piece_at(start)])
 
+    def _pass_stragglers(self, download: _Download) -> None:
+        """Most of a tree's late peers only wait for another, so nobody is given up on for that.
+
+        The next in line is asked for this update's piece, and gets as long again.
+        """
+        now = self._context.clock.now
+        for address, asked_at in download.asked.values():
+            began_at = max(asked_at, download.most_at)
+            if now - began_at > _STRAGGLER_S + max(asked_at - download.most_at, 0.0):
+                download.lacking.add(address)
+                self.sharers.was_slow(address)
+
     def _ask_peer(self, address: str, download: _Download, start: int) -> None:
         fetch = Fetch(download.record.index, start, download.piece_at(start).stop)
         self._context.send(self._context.peers.at(address), fetch)
@@ -327,38 +339,30 @@ class Fetcher:
         One that answers its pings is most likely waiting for the shared link, as everybody is. To
         fetch its pieces a second time would only fill that link further.
         """
-        now, index, sharers = self._context.clock.now, download.record.index, self.sharers
+        now, index, is_star = self._context.clock.now, download.record.index, not self.sharers.is_tree
         download.oldest_since = min(download.oldest_since, now)
         overdue = {n: each for n, each in download.asked.items() if now - each[1] > _PING_S}
         if overdue and now - download.pinged_at > _PING_S:
             download.pinged_at = now
             for start, (address, _) in overdue.items():
                 self._pinged_at.setdefault(address, now)
-                if sharers.is_tree and address in self._answered:
-                    self._pings.setdefault(address, deque()).append(now)
                 self._context.send(self._context.peers.at(address), Fetch(index, start, start))
                 # A peer drops requests until it has a view, and then answers only later ones.
                 if self._answered.get(address, math.inf) > index:
                     self._ask_peer(address, download, start)
         for address, asked_at in overdue.values():
-            allowance_s, pings = self._context.clock.allowance_s, self._pings.get(address)
-            if pings and now - pings[0] > _SILENCE_S + allowance_s:
-                sharers.was_clogged(address)
-            is_known = address in self._answered and not sharers.is_tree
-            silence_s = allowance_s + (_SILENCE_S if is_known else _PEER_WAIT_S)
+            silence_s = _SILENCE_S if is_star and address in self._answered else _PEER_WAIT_S
+            silence_s += self._context.clock.allowance_s
             is_silent = now - self._pinged_at.get(address, now) > silence_s
-            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S and not sharers.is_tree
+            straggles = is_star and now - max(asked_at, download.most_at) > _STRAGGLER_S
             if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
-                self._pings.pop(address, None)
                 self.sharers.was_late(address)
 
     def _take_from_peer(self, address: str, answer: Slice, payload: Payload) -> None:
         """A late answer is still welcome, unless the members have been asked meanwhile."""
         download = self._downloads.get(answer.index)
         self._pinged_at.pop(address, None)
-        if answer.stop == answer.start and (pings := self._pings.get(address)):
-            pings.popleft()
         if not download or answer.start not in download.asked or answer.stop == answer.start:
             return
         if len(payload) == (piece := download.piece_at(answer.start)).stop - piece.start:

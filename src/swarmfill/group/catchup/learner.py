@@ -419,6 +419,7 @@ class Follower:
         self.pace.restart()
 
     def _keep_pace(self, view: View, heard: list[Peer]) -> None:
+        self.pace.is_relayed = self.fetcher.sharers.is_tree
         fed_bytes = self._pushed_bytes + self.fetcher.received_bytes
         shortfall = self.pace.measure(view, heard, self._update_bytes, fed_bytes)
         if shortfall and not (self._refusals or self._waits_for_peers):

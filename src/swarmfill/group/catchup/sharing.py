@@ -14,7 +14,8 @@ from swarmfill.bulk.rendezvous import priority
 from swarmfill.group.context import Context
 
 _FIRST_REST_S, _LONGEST_REST_S = 2.0, 600.0
-_CLOGGED_S = 20.0
+_SLOW_S = 20.0
+"""For so long a peer whose piece was late comes after the others."""
 _STAR_PEERS = 16
 """Up to so many all ask the first, since a further hop would cost them more than it saves."""
 
@@ -38,8 +39,8 @@ class Sharers:
         self._far: frozenset[str] = frozenset()
         self._ahead: dict[int, list[str]] = {}
         """By slice: the peers that come before this learner."""
-        self._clogged_at: dict[str, float] = {}
-        """When each peer last had a backlog for this learner."""
+        self._slow_at: dict[str, float] = {}
+        """When a piece from each peer was last late."""
         self._rests: dict[str, tuple[float, float]] = {}
         """Of each peer that has been late: until when it is not asked, and for how long that is."""
 
@@ -58,8 +59,8 @@ class Sharers:
         if number not in self._ahead:
             self._ahead[number] = sources(self._context.me.address, self.addresses, self._far, number)
         usable = (a for a in self._ahead[number] if a not in passed and self.is_usable(a))
-        calm_at = self._context.clock.now - _CLOGGED_S
-        return min(usable, key=lambda a: max(self._clogged_at.get(a, calm_at), calm_at), default=None)
+        calm_at = self._context.clock.now - _SLOW_S
+        return min(usable, key=lambda a: max(self._slow_at.get(a, calm_at), calm_at), default=None)
 
     def is_usable(self, address: str) -> bool:
         peer = self._context.peers.table.get(address)
@@ -67,9 +68,9 @@ class Sharers:
             return False
         return self._context.clock.now >= self._rests.get(address, (-math.inf, 0.0))[0]
 
-    def was_clogged(self, address: str) -> None:
+    def was_slow(self, address: str) -> None:
         """Any other peer is asked before it, but the members are not."""
-        self._clogged_at[address] = self._context.clock.now
+        self._slow_at[address] = self._context.clock.now
 
     def was_late(self, address: str) -> None:
         """Each rest is twice as long as the last."""

@@ -35,7 +35,7 @@ _CROSSING_S = 0.3
 """Claims that are heard within this time of each other were made independently."""
 _FEW_DRAFTS, _OPEN_S = 8, 4.0
 """Beyond a few, the drafts at peers hold no more than the joiner's link may carry in this time."""
-_CROWDS_DRAFTS, _CROWDS_OPEN_S = 5, 0.3
+_CROWDS_DRAFTS, _CROWDS_OPEN_S = 7, 0.3
 """The same where peers give turns, so that no draft waits in a peer's queue."""
 _LASTING = 8
 """There is a choice of so many part groups, so that joiners still differ in what they fetch."""
@@ -119,7 +119,7 @@ class SwarmPlanner(Planner):
 
     def _assign(self) -> None:
         ledger, suppliers = self._ledger, self.donors.values()
-        is_crowd = self._from_peers or any(d.offer.peer or d.offer.queued for d in suppliers)
+        is_crowd = self.takes_turns or self._from_peers or any(d.offer.peer for d in suppliers)
         if self.size == 1 and not is_crowd:
             self.importers = [*suppliers]
             super()._assign()
@@ -161,6 +161,8 @@ class SwarmPlanner(Planner):
             while hungry and (peer.planned or self._open_at(peer, useful, holders)):
                 peer.push(self._now, next(iter(peer.planned)))
                 hungry = peer.appetite_bytes > 0
+            while self.takes_turns and peer.planned:  # Others wait for it, so it is never idle.
+                peer.push(self._now, next(iter(peer.planned)))
 
     def _want_turns(self, peers: Sequence[Supplier]) -> None:
         """With enough under way it keeps its places, and passes on each turn that comes."""
@@ -385,7 +387,6 @@ class SwarmPlanner(Planner):
         """Two joiners may claim a part group before either has heard the other."""
         ledger, shape = self._ledger, self._shape
         began, self._began_at = self._began_at, {}
-        is_queued = any(each.offer.queued for each in self.importers)
         for part_group, draft in list(ledger.drafts.items()):
             if draft in self._from_peers or part_group in self._large:
                 continue
@@ -398,5 +399,5 @@ class SwarmPlanner(Planner):
             began_at = self._began_at[draft] = began.get(draft, self._now)
             yields |= bool(rivals) and self._now - began_at > _CROSSING_S
             # What it had ordered before it knew of the swarm, every other joiner has ordered too.
-            if yields or (draft in self._lone_drafts and (self._swarm or is_queued)):
+            if yields or (draft in self._lone_drafts and (self._swarm or self.takes_turns)):
                 self._start_again(draft, "a peer imports it", failed=False)

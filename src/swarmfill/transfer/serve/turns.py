@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve.session import Session
 
-FOUNDERS_TURNS, _PEERS_TURNS = 8, 4
+FOUNDERS_TURNS, _PEERS_TURNS = 8, 6
 """So many fill the sender's link, although their own links carry other parts too."""
 _TURN_S = 0.5
 """For so long a joiner may begin imports. It then finishes those, and asks again."""
@@ -85,5 +85,6 @@ class Turns:
 
     def _is_importing(self, session: Session, now: float) -> bool:
         """One that has stopped in the middle of an import leaves the link to the others."""
-        holds = session.account and session.account.holds
+        is_paused = session.steering and not session.steering.window_bytes
+        holds = session.account and session.account.holds and not is_paused
         return bool(holds) and now - self._ordered_at[session] < wire.SILENCE_S
