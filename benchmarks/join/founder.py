@@ -21,7 +21,7 @@ from crowds import core_seconds
 
 from swarmfill.lab import director, scenario
 from swarmfill.lab.cast import Options
-from swarmfill.lab.history import Called, Joined, Progressed
+from swarmfill.lab.history import Called, Ended, Joined, Progressed
 from swarmfill.lab.report import report_of
 
 _REGIONS, _FOUNDER = "abcd", "w0"
@@ -40,7 +40,12 @@ def draw(options: argparse.Namespace) -> dict:
         for n, share in enumerate(shares)
     )
     regions = [
-        {"a": a, "b": b, "gbps": 10 * gbps, "rtt_ms": 2 if a == b else chance.uniform(30, 80)}
+        {
+            "a": a,
+            "b": b,
+            "gbps": 10 * gbps,
+            "rtt_ms": 2 if a == b else options.rtt_ms * chance.uniform(3 / 8, 1),
+        }
         for a, b in itertools.combinations_with_replacement(_REGIONS, 2)
     ]
     join = {"do": "join", "neighbors": [_FOUNDER]}
@@ -53,7 +58,9 @@ def draw(options: argparse.Namespace) -> dict:
         "duration_ms": 1000 * options.most * limit_s(options),
         "hosts": hosts,
         "regions": regions,
-        "events": [join | {"host": h["name"], "at_ms": chance.uniform(500, 1500)} for h in hosts[1:]],
+        "events": [
+            join | {"host": h["name"], "at_ms": chance.uniform(500, 1500)} for h in hosts[1:]
+        ],
     }
 
 
@@ -95,6 +102,7 @@ def main() -> None:
     add("--mbps", type=float, default=64, help="the median link")
     add("--spread", type=float, default=0.3, help="the links' standard deviation, over the median")
     add("--founder", type=float, default=1.7, help="its link, over the median")
+    add("--rtt-ms", type=float, default=80, help="between the farthest regions")
     add("--most", type=float, default=5, help="the run ends after so many times the limit")
     add("--seed", type=int, default=1)
     add("--keep", type=Path, help="a folder for detailed logs")
@@ -102,7 +110,7 @@ def main() -> None:
     story, used_s = draw(options), dict[float, float]()
 
     def is_over(run) -> bool:
-        joined = [each.time_of(Joined) for each in run.histories]
+        joined = [min(each.time_of(Joined), each.time_of(Ended)) for each in run.histories]
         if run.end_s > max(used_s, default=0) + 1:
             used_s[run.end_s] = sum(core_seconds())
         return len(joined) > options.joiners and run.end_s > max(joined) + 1

@@ -134,3 +134,19 @@ def test_a_peer_that_answers_pings_but_passes_on_too_slowly_does_not_set_the_pac
         while held and held[0].envelope.body.index - began[1] <= (crowd.now - began[0]) / 1.2:
             Group._deliver(crowd, slow, held.pop(0))
     assert all(crowd.view.step - crowd.got[name][-1][0] <= 4 for name in crowd.learners)
+
+
+def test_each_byte_crosses_once_into_a_large_crowd():
+    crowd = Crowd(20)
+    crowd.play(1)
+    assert crowd.play(3) < 1.2
+    crowd.require_all_right()
+
+
+def test_a_large_crowd_outlives_all_that_fetch_for_it():
+    crowd = Crowd(22)
+    crowd.play(1)
+    crowd.learners = sorted(crowd.learners, key=lambda name: priority(name, 0))[5:]
+    crowd.play(8)
+    assert crowd.play(2) < 2.5
+    crowd.require_all_right()

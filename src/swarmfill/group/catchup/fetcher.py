@@ -58,7 +58,7 @@ class _Download:
     pinged_at: float = 0.0
     oldest_since: float = math.inf
     most_at: float = math.inf
-    """When three quarters of it had come, or in a tree half."""
+    """When three quarters of it had come."""
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
     suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
@@ -76,6 +76,9 @@ class _Download:
     def piece_at(self, start: int) -> range:
         """The starts of the slices of the piece that begins there."""
         return range(start, min(start + self.piece_bytes, self.size), self.slice_bytes)
+
+    def has_piece(self, start: int) -> bool:
+        return start in self.landed and self.landed.issuperset(self.piece_at(start))
 
     def restart(self) -> None:
         self.gaps, self.copies, self.senders = [*range(0, self.size, self.slice_bytes)], {}, set()
@@ -287,8 +290,7 @@ class Fetcher:
         download.slice_at(start)[:] = payload
         download.senders.add(sender)
         download.landed.add(start)
-        most = 0.5 if self.sharers.is_tree else 0.75
-        if len(download.landed) * download.slice_bytes >= most * download.size:
+        if 4 * len(download.landed) * download.slice_bytes >= 3 * download.size:
             download.most_at = min(download.most_at, self._context.clock.now)
         self.received_bytes += len(payload)
 
@@ -298,8 +300,6 @@ class Fetcher:
         """Asks the peers for their pieces, and the next in line for those of a late peer."""
         now, sharers = self._context.clock.now, self.sharers
         if download.is_shared:
-            if sharers.is_tree:
-                self._pass_stragglers(download)
             starts = [
                 start
                 for start, (address, _) in download.asked.items()
@@ -317,18 +317,6 @@ class Fetcher:
             else:
                 download.gaps = sorted([*download.gaps, *download.piece_at(start)])
 
-    def _pass_stragglers(self, download: _Download) -> None:
-        """Most of a tree's late peers only wait for another, so nobody is given up on for that.
-
-        The next in line is asked for this update's piece, and gets as long again.
-        """
-        now = self._context.clock.now
-        for address, asked_at in download.asked.values():
-            began_at = max(asked_at, download.most_at)
-            if now - began_at > _STRAGGLER_S + max(asked_at - download.most_at, 0.0):
-                download.lacking.add(address)
-                self.sharers.was_slow(address)
-
     def _ask_peer(self, address: str, download: _Download, start: int) -> None:
         fetch = Fetch(download.record.index, start, download.piece_at(start).stop)
         self._context.send(self._context.peers.at(address), fetch)
@@ -339,7 +327,7 @@ class Fetcher:
         One that answers its pings is most likely waiting for the shared link, as everybody is. To
         fetch its pieces a second time would only fill that link further.
         """
-        now, index, is_star = self._context.clock.now, download.record.index, not self.sharers.is_tree
+        now, index = self._context.clock.now, download.record.index
         download.oldest_since = min(download.oldest_since, now)
         overdue = {n: each for n, each in download.asked.items() if now - each[1] > _PING_S}
         if overdue and now - download.pinged_at > _PING_S:
@@ -351,10 +339,10 @@ class Fetcher:
                 if self._answered.get(address, math.inf) > index:
                     self._ask_peer(address, download, start)
         for address, asked_at in overdue.values():
-            silence_s = _SILENCE_S if is_star and address in self._answered else _PEER_WAIT_S
+            silence_s = _SILENCE_S if address in self._answered else _PEER_WAIT_S
             silence_s += self._context.clock.allowance_s
             is_silent = now - self._pinged_at.get(address, now) > silence_s
-            straggles = is_star and now - max(asked_at, download.most_at) > _STRAGGLER_S
+            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S
             if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
                 self.sharers.was_late(address)
@@ -384,10 +372,11 @@ class Fetcher:
         elif fetch.index <= context.view.index:
             entry = context.log.after(fetch.index - 1)
             payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
-        elif download and download.payload and fetch.start in download.landed:
-            if not download.landed.issuperset(piece := download.piece_at(fetch.start)):
-                return False
+        elif download and download.payload and download.has_piece(fetch.start):
+            piece = download.piece_at(fetch.start)
             payload = download.payload[piece.start : piece.stop]
+        elif self.sharers.neighbors:  # They may be waiting for the one that asks.
+            payload = b""
         else:
             return False
         context.send(

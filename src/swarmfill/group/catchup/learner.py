@@ -64,6 +64,8 @@ class Follower:
         self._fetching_until = 0.0
         self._width = _SUPPLIERS
         self._pulled_at, self._is_settled = math.inf, False
+        self._is_starved = False
+        """Its neighbors in a crowd have brought nothing for long, and none is ahead of it."""
         self._pushed_bytes = 0
         self._view: View | None = None
         self._members: object = None
@@ -92,7 +94,7 @@ class Follower:
     def _large_bytes(self) -> int:
         """An update that is pushed crosses a shared link once for each learner behind it."""
         source = self._context.peers.table.get(self.source or "")
-        if source and 0 < source.least_rtt_s < FAR_S:
+        if source and 0 < source.least_rtt_s < FAR_S and not self.fetcher.sharers.is_crowd:
             return self._lone_large_bytes
         return self._lone_large_bytes // (1 + len(self.fetcher.sharers.addresses))
 
@@ -393,6 +395,8 @@ class Follower:
             self.suppliers = [*dict.fromkeys((*self.suppliers, *self._far_suppliers(view)))]
             self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
             return
+        if self.fetcher.sharers.neighbors and not self._is_settled and self._fetch_in_crowd(view):
+            return
         spare = self._width
         if spare == _SUPPLIERS and not self._is_settled:  # Its peers fetch most of each update.
             spare = max(_CROWDS_SUPPLIERS, spare // (1 + len(self.fetcher.sharers.addresses)))
@@ -413,13 +417,27 @@ class Follower:
             self.fetcher.sharers.replace(())
         self.fetcher.poll(asked, most)
 
+    def _fetch_in_crowd(self, view: View) -> bool:
+        """Fetches from other learners. False if they have failed it, and the members must serve."""
+        peers, sharers = self._context.peers, self.fetcher.sharers
+        self.suppliers = sharers.suppliers()
+        asked = [each for each in map(peers.at, self.suppliers) if peers.reachable(each)]
+        asked = [each for each in asked if not each.foreign]
+        if any(each.state.index > view.index for each in asked):
+            self._is_starved = False
+        elif not asked or self._context.clock.now - self._progress_at > sharers.patience_s:
+            self._is_starved = True
+        if not self._is_starved:
+            self.fetcher.poll(asked)
+        return not self._is_starved
+
     def _stop_fetching(self) -> None:
         self.suppliers, self.whole_bytes, self._fetching_until = [], ANY_BYTES, 0.0
         self.fetcher.clear()
         self.pace.restart()
 
     def _keep_pace(self, view: View, heard: list[Peer]) -> None:
-        self.pace.is_relayed = self.fetcher.sharers.is_tree
+        self.pace.is_relayed = self.fetcher.sharers.is_crowd
         fed_bytes = self._pushed_bytes + self.fetcher.received_bytes
         shortfall = self.pace.measure(view, heard, self._update_bytes, fed_bytes)
         if shortfall and not (self._refusals or self._waits_for_peers):

@@ -14,7 +14,8 @@ from swarmfill.group.log.records import View
 CLOSE_STEPS = 2
 """A learner this near to the group's step has caught up."""
 _CROWDED_S = 1.5
-_RELAYED_S = 8.0
+_RELAYED_S = 10.0
+"""In a large crowd a few seconds are only the way from learner to learner."""
 _DROWNED_S = 3.0
 _WARM_UP_S = 1.0
 """New links and their slow start come first, and are no part of a trial."""
@@ -100,6 +101,8 @@ class LearnerPace:
         lag, made_bytes = foremost.state.step - view.step, foremost.state.made_bytes
         count = _Count(now, fed_bytes, sum(self.pulled_bytes.values()), made_bytes)
         trial, lacking_bytes = self._trial, made_bytes - view.made_bytes
+        log = self._context.log
+        kept_bytes = log.fetched_cap_bytes if self.is_relayed else log.cap_bytes
         self._note_delay(view.step, foremost, count)
         if lag <= CLOSE_STEPS:
             self._trial = self._lagging_since = None
@@ -109,7 +112,7 @@ class LearnerPace:
         self._lagging_since = self._lagging_since or now
         if trial and trial.failed:
             self._crowd(False)  # A pull that is held cannot say what it has received.
-        elif self._is_held_up(members) or lacking_bytes > self._context.log.cap_bytes // 2:
+        elif self._is_held_up(members) or lacking_bytes > kept_bytes // 2:
             self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
         else:
             self.unheard(now - self._heartbeat_seen_at)
@@ -137,10 +140,11 @@ class LearnerPace:
         return Shortfall(needed, carried, lag) if 0 < _PULL_MARGIN * carried < needed else None
 
     def _is_held_up(self, members: list[Peer]) -> bool:
-        """A member's heartbeats wait in this learner's link, and behind the slices that it sends."""
+        """A member's heartbeats show the queue of this learner's own link."""
         if not self.is_relayed or self.behind_s > _RELAYED_S:
             return self.behind_s > _CROWDED_S
-        return self._context.clock.now - max(each.echo for each in members) > _CROWDED_S
+        echoes = [each.echo for each in members if self._context.is_member(each)]
+        return self._context.clock.now - max(echoes, default=0.0) > _CROWDED_S
 
     def _note_delay(self, step: int, foremost: Peer, count: _Count) -> None:
         now, announced = self._context.clock.now, self._announced

@@ -1,8 +1,11 @@
 """Learners that are near each other fetch each slice of an update from the members only once.
 
-Every slice ranks them in one order. A learner asks one that is ahead of itself, which answers as
-soon as it has the slice, and the first of all asks the members. So no requests form a circle, even
-while the learners know different peers. See journal/swarm.md and journal/one-wave.md.
+Every slice ranks them in one order. A learner asks the first that is ahead of itself, which answers
+as soon as it has the slice, and the first of all asks the members. So no requests form a circle,
+even while the learners know different peers. See journal/swarm.md.
+
+Such fixed roles make everybody wait for the slowest link. So in a large crowd only a few do that,
+and the rest fetch from whichever of their neighbors have the update. See journal/one-wave.md.
 """
 
 from __future__ import annotations
@@ -10,26 +13,18 @@ from __future__ import annotations
 import math
 from collections.abc import Collection, Iterable
 
-from swarmfill.bulk.rendezvous import priority
+from swarmfill.bulk.rendezvous import affinity, priority
 from swarmfill.group.context import Context
 
 _FIRST_REST_S, _LONGEST_REST_S = 2.0, 600.0
-_SLOW_S = 20.0
-"""For so long a peer whose piece was late comes after the others."""
 _STAR_PEERS = 16
-"""Up to so many all ask the first, since a further hop would cost them more than it saves."""
-
-
-def sources(own: str, peers: Collection[str], far: Collection[str], number: int) -> list[str]:
-    """The peers that are ahead of this learner for that slice, in the order in which it asks them.
-
-    It chooses its parent by a hash of the two, so few links change when a learner comes or goes.
-    """
-    ranks, own_rank = {each: priority(each, number) for each in peers}, priority(own, number)
-    ahead = sorted((each for each in peers if ranks[each] > own_rank), key=lambda n: -ranks[n])
-    if len(peers) <= _STAR_PEERS:
-        return ahead
-    return sorted(ahead, key=lambda each: (each in far, -priority(own + each, number)))
+"""With so few peers, all of them share the slices."""
+_CORE = 5
+"""Otherwise the first so many do."""
+_ELDERS, _NEIGHBORS = 2, 7
+"""Of a learner's neighbors, so many come before it, so that each has a way to the first."""
+_STARVED_S, _STARVED_S_PER_PLACE, _MOST_STARVED_S = 4.0, 0.2, 10.0
+"""Learners turn to the members one after another, since one copy may be enough for them all."""
 
 
 class Sharers:
@@ -37,40 +32,66 @@ class Sharers:
         self._context = context
         self.addresses: frozenset[str] = frozenset()
         self._far: frozenset[str] = frozenset()
+        self._star: frozenset[str] = frozenset()
+        self.neighbors: list[str] = []
+        """Whom it asks in place of the members, in order. Empty if it shares slices instead."""
+        self.patience_s = 0.0
+        """For how long they may bring it nothing."""
         self._ahead: dict[int, list[str]] = {}
         """By slice: the peers that come before this learner."""
-        self._slow_at: dict[str, float] = {}
-        """When a piece from each peer was last late."""
         self._rests: dict[str, tuple[float, float]] = {}
         """Of each peer that has been late: until when it is not asked, and for how long that is."""
-
-    @property
-    def is_tree(self) -> bool:
-        """Whether a slice takes several hops, so that most late peers only wait for another."""
-        return len(self.addresses) > _STAR_PEERS
 
     def replace(self, addresses: Iterable[str], far: Iterable[str] = ()) -> None:
         new = frozenset(addresses) - {self._context.me.address}, frozenset(far)
         if new != (self.addresses, self._far):
             (self.addresses, self._far), self._ahead = new, {}
+            self._take_place()
+
+    @property
+    def is_crowd(self) -> bool:
+        return len(self.addresses) > _STAR_PEERS
+
+    def _take_place(self) -> None:
+        own, self._star, self.neighbors = self._context.me.address, self.addresses, []
+        if not self.is_crowd:
+            return
+        order = sorted((own, *self.addresses), key=lambda each: priority(each, 0))
+        if (place := order.index(own)) < _CORE:
+            self._star = frozenset(order[:_CORE]) - {own}
+            return
+        liked = sorted(self.addresses, key=lambda each: (each in self._far, -affinity(own, each)))
+        elders = sorted(order[:place], key=lambda each: -affinity(own, each))
+        self._star, self.neighbors = frozenset(), [*dict.fromkeys((*elders[:_ELDERS], *liked))]
+        self.patience_s = min(_STARVED_S + _STARVED_S_PER_PLACE * place, _MOST_STARVED_S)
+
+    def suppliers(self) -> list[str]:
+        """One that is silent is still watched, for its return."""
+        peers, found, spare = self._context.peers, [], _NEIGHBORS
+        for address in self.neighbors[: 2 * _NEIGHBORS]:
+            found.append(address)
+            spare -= address not in peers.table or peers.reachable(peers.table[address])
+            if not spare:
+                break
+        return found
 
     def first(self, number: int, passed: Collection[str]) -> str | None:
         """Whom to ask for that slice of an update. None stands for the members."""
         if number not in self._ahead:
-            self._ahead[number] = sources(self._context.me.address, self.addresses, self._far, number)
+            ranks = {each: priority(each, number) for each in self._star}
+            own = priority(self._context.me.address, number)
+            ahead = (each for each, rank in ranks.items() if rank > own)
+            self._ahead[number] = sorted(ahead, key=lambda each: -ranks[each])
         usable = (a for a in self._ahead[number] if a not in passed and self.is_usable(a))
-        calm_at = self._context.clock.now - _SLOW_S
-        return min(usable, key=lambda a: max(self._slow_at.get(a, calm_at), calm_at), default=None)
+        return next(usable, None)
 
     def is_usable(self, address: str) -> bool:
         peer = self._context.peers.table.get(address)
-        if peer and (peer.refused or peer.foreign):
+        if (peer and (peer.refused or peer.foreign)) or (
+            self.is_crowd and address not in self._star
+        ):
             return False
         return self._context.clock.now >= self._rests.get(address, (-math.inf, 0.0))[0]
-
-    def was_slow(self, address: str) -> None:
-        """Any other peer is asked before it, but the members are not."""
-        self._slow_at[address] = self._context.clock.now
 
     def was_late(self, address: str) -> None:
         """Each rest is twice as long as the last."""

@@ -55,7 +55,6 @@ _FAR_S = 0.01
 _HEARTBEATS_BYTES = 8 << 10
 _REFRESH_S, _REFRESHED_BYTES = 1.0, 320 << 10
 """A larger payload would overflow a slow link's queue in each new start."""
-_QUEUED = 1.25
 _CPU_BYTES_PER_S = 500e6
 _UNREAD_BYTES = 16 << 20
 _UNREAD_PAYLOADS = 8
@@ -118,8 +117,6 @@ class Connection:
         if self.link.closed:
             return
         self._largest_bytes = max(self._largest_bytes, size := len(payload))
-        if size > _REFRESHED_BYTES and self._is_held_back():
-            self._refresh()
         unread = self.link.unsent_bytes > self._most_unsent_bytes
         if unread or len(self._unconfirmed) >= large_payloads.MAX_UNFINISHED:
             self.abort()
@@ -257,15 +254,6 @@ class Connection:
             self.streams.give_up(key)
             for piece, data in large_payloads.pieces(missing.serial, payload, missing.arrived):
                 self.link.send(piece, data)
-
-    def _is_held_back(self) -> bool:
-        """Whether earlier payloads still wait here, although the path has no queue.
-
-        After a burst of losses BBR takes the path for a policed one, and stays at that rate.
-        """
-        if self.link.backlog_bytes <= _REFRESHED_BYTES:
-            return False
-        return tcp.rtt_s(self.link.socket) < _QUEUED * tcp.least_rtt_s(self.link.socket) + _FAR_S
 
     def _refresh(self) -> None:
         """BBR is made for a steady flow. One payload in each step never corrects a rate that it

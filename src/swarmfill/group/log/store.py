@@ -36,7 +36,7 @@ class Log:
         self._updates = 0
         """How many entries have a payload. DiLoCo takes many steps with none between two."""
         self.cap_bytes = max(cap_bytes, base.state_bytes // 16)
-        self._fetched_cap_bytes = max(_FETCHED_CAPS * cap_bytes, self.cap_bytes)
+        self.fetched_cap_bytes = max(_FETCHED_CAPS * cap_bytes, self.cap_bytes)
 
     def append(self, entry: Entry) -> None:
         self._entries.append(entry)
@@ -54,7 +54,7 @@ class Log:
         def may_go(entry: Entry) -> bool:
             cap_bytes = self.cap_bytes
             if entry.view.index > needed_index:
-                cap_bytes = self._fetched_cap_bytes if fetching else cap_bytes
+                cap_bytes = self.fetched_cap_bytes if fetching else cap_bytes
                 passed = self._updates - bool(entry.payload) > spare
             else:
                 passed = entry.view.step < self.view.step

@@ -199,7 +199,9 @@ class SwarmPlanner(Planner):
         """The peers share the joiner's link, so with more drafts each would only take longer."""
         rate = self._intake.ceiling if self._intake.ceiling < math.inf else JUMP_RATE
         open_bytes = sum(self._shape.part_group_bytes[each.part_group] for each in self._from_peers)
-        few, open_s = (_CROWDS_DRAFTS, _CROWDS_OPEN_S) if self.takes_turns else (_FEW_DRAFTS, _OPEN_S)
+        few, open_s = (
+            (_CROWDS_DRAFTS, _CROWDS_OPEN_S) if self.takes_turns else (_FEW_DRAFTS, _OPEN_S)
+        )
         return len(self._from_peers) >= few and open_bytes > rate * open_s
 
     def _lasting(self, peer: Supplier, part_groups: Sequence[int]) -> set[int]:
