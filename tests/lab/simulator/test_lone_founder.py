@@ -67,16 +67,16 @@ def test_a_crowd_beyond_the_usual_seats_comes_in_one_wave(monkeypatch):
 
 
 def test_the_founder_gives_out_a_few_parts_at_a_time_and_each_once_at_first(monkeypatch):
-    given, ship = [], Line.ship
+    given, arrive = [], Line._arrive
 
-    def noted(line, serial, label, *rest):
+    def noted(line, shipment):
         if line.address == "w0":
-            given.append(label[1])
-        ship(line, serial, label, *rest)
+            given.append(shipment.label[1])
+        arrive(line, shipment)
 
-    monkeypatch.setattr(Line, "ship", noted)
+    monkeypatch.setattr(Line, "_arrive", noted)
     world, _ = crowd_on_a_founder(18)
-    world.timeline.run(3)
+    world.timeline.run(6)
     lines = world.workers["w0"].sidecar.donor._sessions
     assert 0 < sum(bool(each.shipments) for each in lines) <= FOUNDERS_TURNS
     assert len({*given}) > 0.85 * len(given) > 20

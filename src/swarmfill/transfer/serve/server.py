@@ -224,8 +224,8 @@ class ShardServer:
             if order.blind and (session.beside or self._crowd() > _FEW_JOINERS):
                 window_bytes = 0  # It will most likely get these shards from somebody nearer.
             session.steer(Steering(window_bytes, width, rate))
-        self.orders.order(account, order, now)
         self._turns.ordered(session, order, now)
+        self.orders.order(account, order, now)
         for take in order.takes:
             if take.kept:
                 self._kept_since.setdefault(take.step, now)

@@ -55,11 +55,11 @@ class Turns:
             self._waiting.pop(session, None)
 
     def ordered(self, session: Session, order: wire.Order, now: float) -> None:
-        """Blind orders are given up, and so are those that crossed the news of the turns."""
-        if not order.blind:
-            self._ordered_at[session] = now
-            if self.crowd and session in self._began_at:
-                self._given.setdefault(session, set()).update(t.part_group for t in order.takes)
+        """Call it before the order is carried out. What is recalled was not given after all."""
+        self._ordered_at[session], given = now, self._given.setdefault(session, set())
+        holds = session.account.holds if session.account else {}
+        given -= {holds[shard].take.terms.part_group for shard in order.recalls if shard in holds}
+        given |= {take.part_group for take in order.takes}
 
     def close(self, session: Session) -> None:
         for each in self._peers, self._waiting, self._began_at, self._ordered_at, self._given:
@@ -67,6 +67,8 @@ class Turns:
 
     def settle(self, now: float) -> list[Session]:
         """Passes the turns on. Returns those whose turn has begun or ended."""
+        if not (self._waiting or self._began_at):
+            return []
         waiting = [each for each in self._waiting if self.is_queued(each)]
         ended = [
             each
