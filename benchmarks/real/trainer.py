@@ -138,12 +138,14 @@ class Watched(StreamingDiLoCo):
 
     def apply(self, update):
         super().apply(update)
-        if update.contributors:
+        if update.contributors and not self.skipped:
             self.updates.append((time.monotonic(), update.contributors))
 
-    def first_counted(self, name, since_s):
+    def first_counted(self, name, since_s, unseen_at_s):
+        """A worker whose offer is deferred still sends zeros. So only an update counts that came
+        after the last `commit` which had yet to name it."""
         later = [each for each in self.updates if each[0] > since_s]
-        place = next(at for at, (_, names) in enumerate(later) if name in names)
+        place = next(at for at, (s, names) in enumerate(later) if name in names and s > unseen_at_s)
         return {"syncs": place + 1, "at_s": later[place][0]}
 
 
@@ -152,18 +154,19 @@ def train(worker, job, model, optimizer, scheme):
     its optimizer took."""
     smallest = min((each for each in model.parameters() if each.requires_grad), key=torch.numel)
     commits, counted, last_step = [(time.monotonic(), 0.0)], False, math.inf
-    first_batch_s = None
+    first_batch_s, called_s = None, 0.0
     for _ in worker.batches(range(SAMPLES)):
         first_batch_s = first_batch_s or time.monotonic()
         # The loading of a batch counts as part of the step, up to a fifth of it.
         time.sleep(max(0.8 * job["step_s"], commits[-1][0] + job["step_s"] - time.monotonic()))
         smallest.sum().backward()
+        unseen_at_s, called_s = called_s, time.monotonic()
         contributors = worker.commit().contributors
         commits.append((time.monotonic(), optimizer.took_s))
         if job["name"] in contributors and not (counted or job["rank"]):
             counted = True
             marks = {"first batch": first_batch_s, "first commit": commits[1][0]}
-            first = scheme.first_counted(job["name"], commits[0][0])
+            first = scheme.first_counted(job["name"], commits[0][0], unseen_at_s)
             say(seen_s=commits[-1][0], timeline_s=marks, **first)
         while select.select([sys.stdin], [], [], 0)[0]:
             if (order := hear()) == "step":
