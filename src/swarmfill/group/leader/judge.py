@@ -7,7 +7,7 @@ an open slot must be summed again.
 from __future__ import annotations
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmfill.group.context import Context
@@ -42,13 +42,14 @@ class Judge:
         self,
         waited_s: Mapping[str, float],
         fitful: Mapping[str, Running],
-        owners: Collection[str],
+        owners: Mapping[str, float],
         period_s: float,
         is_behind: bool,
     ) -> Verdict:
         """Somebody is always last, so that counts only once the trainers have nothing to spare.
 
         A member that stops and goes is not judged by this, since its burst may be over already.
+        Each of the `owners` has the time that the rest would need without it.
         """
         context, now = self._context, self._context.clock.now
         took_s, self._judged_at = now - self._judged_at, now
@@ -59,4 +60,5 @@ class Judge:
         late = sorted(n for n in names if self._lately_s[n] > _HABIT * _LATELY_S)
         for name in late:  # It starts afresh, to show what the verdict has mended.
             del self._lately_s[name]
-        return Verdict([n for n in late if n in owners], [n for n in late if n not in owners])
+        relievable = [n for n in late if owners.get(n, math.inf) < _REPAYING * took_s]
+        return Verdict(relievable, [n for n in late if n not in owners])
