@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import logging
 import random
 
 import pytest
@@ -124,6 +125,13 @@ def test_everybody_is_soon_back_after_an_outage():
     with after_an_outage(lambda _: chance.uniform(0, 6)) as world:
         world.timeline.run(6 + fault_pairs.BACK_S)
         fault_pairs.require_back(world, {*world.workers})
+
+
+def test_an_outage_has_all_streams_renewed_once_it_is_over(caplog):
+    caplog.set_level(logging.DEBUG, "swarmfill.group.leader")
+    with after_an_outage(lambda _: 0.0) as world:
+        world.timeline.run(5)
+    assert sum(text.endswith("an outage has ended") for text in caplog.messages) == 1
 
 
 def test_an_outage_costs_no_owner_its_stripes():

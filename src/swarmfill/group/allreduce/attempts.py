@@ -197,6 +197,8 @@ class Attempts:
         if plan.cells and any(plan.shares):
             context.last_plan, context.planned_in = (plan, view.slots), view
         self.receivers = int.from_bytes(plan.receivers, "little")
+        if plan.renewed == plan.receivers:
+            context.renewed_until = context.backs_off_until
         context.bypassed = int.from_bytes(plan.unawaited, "little")
         mask = context.topology.mask(me) if context.ranked else 0
         self._below = self.receivers & context.topology.subtree_mask(me) if mask else 0
