@@ -1,5 +1,6 @@
 """A route is avoided while its senders find it late, and filler shows when it has healed."""
 
+import functools
 import itertools
 from unittest import mock
 
@@ -9,6 +10,7 @@ from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce import crossings
 from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.context import Context
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.routes import Routes
 from swarmfill.lab.simulator.model import Host
@@ -115,20 +117,55 @@ def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():
             assert not any(world.workers[name].all_waits() for name in sound)
 
 
-def test_a_region_that_is_behind_catches_up_through_a_third():
-    def story():
-        with run("abc" * 2, overlap=33) as world:
-            world.timeline.run(5)
-            behind = fault_table.region(world, "b")
-            fault_pairs.slow_route(world, "ab", 0.02)
-            fault_table.throttle(
-                world, dict.fromkeys(behind, 0.03 * fault_table.needed_gbps(world))
-            )
-            world.timeline.run(10)
-            fault_table.throttle(world, dict.fromkeys(behind, 10))
-            world.heal()
-            world.timeline.run(4)
-            assert all(world.workers[name].node.view.step > view(world).step - 4 for name in behind)
-            assert all(world.workers[name].life.pulls == 1 for name in behind)
+def left_behind_a_slow_route(world):
+    """Region b's own links crawl for a while too, so it has no owners, and trails."""
+    world.timeline.run(5)
+    behind = fault_table.region(world, "b")
+    fault_pairs.slow_route(world, "ab", 0.02)
+    fault_table.throttle(world, dict.fromkeys(behind, 0.03 * fault_table.needed_gbps(world)))
+    world.timeline.run(10)
+    fault_table.throttle(world, dict.fromkeys(behind, 10))
+    world.heal()
+    return [world.workers[name] for name in behind]
 
+
+def draws_level(regions, within_s):
+    with run(regions, overlap=33) as world:
+        behind, lags = left_behind_a_slow_route(world), []
+        for _ in range(2 * within_s):
+            world.timeline.run(0.5)
+            lags.append(max(view(world).step - each.step for each in behind))
+        assert min(lags) < 4 and all(each.life.pulls == 1 for each in behind)
+
+
+def test_a_region_that_is_behind_catches_up_through_a_third():
+    story = functools.partial(draws_level, "abca", 8)
     assert_needs_its_rule(story, Follower, "_far_suppliers", lambda *_: [])
+
+
+def test_one_that_the_stripes_have_failed_does_not_wait_for_those_of_each_later_step():
+    never = property(lambda _: 0, lambda *_: None)
+    assert_needs_its_rule(lambda: draws_level("abcabc", 3), Context, "copies_until", never)
+
+
+def test_a_step_ends_although_a_member_that_it_awaits_cannot_get_the_last_total():
+    with run("abca", overlap=33) as world:
+        left_behind_a_slow_route(world)
+        began = world.timeline.now
+        world.timeline.run(30)
+        times = [at for at in world.checker.step_times if at > began]
+        assert max(b - a for a, b in itertools.pairwise((*times, world.timeline.now))) < 8
+        assert world.ledger.contributors[-1][1] == world.workers.keys()
+
+
+def test_members_with_no_owner_at_home_turn_to_a_region_that_they_reach_in_time():
+    def story():
+        regions = enumerate("abcabca")
+        hosts = [Host(f"w{n}", at, gbps=10, nat="b" * (at == "b")) for n, at in regions]
+        with streaming(hosts, 300_000, 33, 0) as world:
+            world.timeline.run(10)
+            fault_pairs.slow_route(world, "ab", 0.4)
+            world.timeline.run(22)
+            assert all(names == world.workers.keys() for _, names in world.ledger.contributors[-5:])
+
+    assert_needs_its_rule(story, Routes, "strays", lambda _: set())

@@ -39,6 +39,8 @@ class CellPlanner:
         self._may_relieve = True
         self.needed_rate = 0.0
         """The bytes a second in which training makes updates, if it does not wait for the sums."""
+        self.broken: Collection[tuple[str, str]] = ()
+        """The routes between regions that a member with no owner at home must not be put on."""
         self._strains_s: dict[str, float] = {}
         self._dealt_at, self._planned_at = deque[float](maxlen=4), -math.inf
         self._last: tuple[object, _Planned] | None = None
@@ -54,7 +56,7 @@ class CellPlanner:
     ) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
         self._may_relieve = may_relieve
-        basis = view.slots, view.trees, {*candidates}, dict(rates)
+        basis = view.slots, view.trees, {*candidates}, dict(rates), {*self.broken}
         if not self._last or self._last[0] != basis or self._strains_s:
             self._last = basis, self._plan_anew(view, candidates, rates, now)
         self._planned_at = now
@@ -73,8 +75,9 @@ class CellPlanner:
         if not able:
             return b"", ()
         if self.needed_rate:
-            self._cells = cells.follow(self._cells, view.slots, view.trees)
+            before = self._cells = cells.follow(self._cells, view.slots, view.trees)
             self._revise(SteadyDeal(view, able, rates, self.needed_rate), now)
+            self._cells = _with_strangers(self._cells, before, regions)
         elif self._is_outdated(view, able, rates):
             dealt = stripes.shares(view, able, rates)
             shares = {name: share for name, share in zip(view.slots, dealt, strict=True) if share}
@@ -84,6 +87,9 @@ class CellPlanner:
             self._considered, self._rates = set(), dict(rates)
         self._considered = (self._considered | able).intersection(view.slots)
         self._cells = cells.follow(self._cells, view.slots, view.trees)
+        for _ in self._cells if self.broken else ():
+            for name in self._stranded(view):
+                self._cells = cells.move_on(self._cells, name, view.trees)
         seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
@@ -102,6 +108,18 @@ class CellPlanner:
             self._strains_s = {}
             self._dealt_at.append(now)
 
+    def _stranded(self, view: View) -> list[str]:
+        """Those that send to owners across a broken route, and need not."""
+        parted = {*self.broken, *((b, a) for a, b in self.broken)}
+        owning = {cell.region for cell in self._cells}
+        return [
+            name
+            for cell in self._cells
+            for name in cell.others
+            if name in view.members and (view.members[name].region, cell.region) in parted
+            if any((view.members[name].region, region) not in parted for region in owning)
+        ]
+
     def _seated(self) -> dict[str, int]:
         return {name: share for cell in self._cells for name, share in cell.owners.items()}
 
@@ -117,6 +135,16 @@ class CellPlanner:
             dealt = zip(view.slots, stripes.shares(view, able, rates), strict=True)
             return any(share and name in newcomers for name, share in dealt)
         return False
+
+
+def _with_strangers(
+    dealt: tuple[cells.Cell, ...], before: tuple[cells.Cell, ...], regions: Mapping[str, str]
+) -> tuple[cells.Cell, ...]:
+    """A member with no owner at home stays with the region to which it may have been moved."""
+    placed, owning = {n for cell in dealt for n in cell.members}, {cell.region for cell in dealt}
+    left = ((name, cell.region) for cell in before for name in cell.others if name not in placed)
+    strangers = {name: region for name, region in left if regions.get(name) not in owning}
+    return cells.add(dealt, strangers) if dealt else ()
 
 
 def _vacant(cell: cells.Cell, able: Collection[str]) -> float:

@@ -174,14 +174,17 @@ def report(context: Context, below: Iterable[Peer]) -> tuple[LateEdge, ...]:
 
 
 def _own(context: Context) -> list[LateEdge]:
-    """Only edges between owners count, since the others may have slow links and hold nobody up."""
+    """Those to owners, and to the other regions' members that it serves. Anybody else may have a
+    slow link, and holds nobody up."""
     view, me, late = context.view, context.me, dict(context.late_trials)
     plan, slots = context.last_plan or (None, ())
     owners = {
         name for name, share in zip(slots, plan.shares if plan else b"", strict=False) if share
     }
-    if me.name in witnesses(view, me.region, owners):
-        for name in sorted(context.late_sums.keys() & owners & view.members.keys()):
-            if (me.region, view.members[name].region) not in view.apart:
-                late[name] = context.late_sums[name]
+    is_witness = me.name in witnesses(view, me.region, owners)
+    for name in sorted(context.late_sums.keys() & view.members.keys()):
+        region = view.members[name].region
+        is_told = is_witness if name in owners else region != me.region
+        if is_told and (me.region, region) not in view.apart:
+            late[name] = context.late_sums[name]
     return [LateEdge(me.name, name, *lateness) for name, lateness in late.items()]

@@ -315,7 +315,8 @@ class Follower:
         link may have room for them."""
         last = max((peer.state for peer in ahead), key=lambda state: state.step)
         self._view, self._fetching_until = view, self._context.clock.now + _FETCHING_S
-        self._width = _SUPPLIERS if last.step <= view.step + 1 else 2 * _SUPPLIERS
+        is_stuck = self._context.clock.now - self._progress_at > _STRUGGLING_S
+        self._width = 2 * _SUPPLIERS if is_stuck or last.step > view.step + 1 else _SUPPLIERS
         self._fetch(view, self._most_at_once(view, ahead))
 
     def _most_at_once(self, view: View, ahead: list[Peer]) -> int | None:

@@ -11,8 +11,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
-from swarmfill.group.allreduce import crossings, stripes
-from swarmfill.group.allreduce.cells import MAX_SEATS
+from swarmfill.group.allreduce import cells, crossings, stripes
 from swarmfill.group.allreduce.holdouts import Edge, Holdouts, cover
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
@@ -27,6 +26,7 @@ class Routes:
         self._context, self._detours = context, ways
         self.must_hand_over = False
         """After the last verdict, the total cannot reach this worker's region."""
+        self._moved_at: dict[str, float] = {}
 
     def look(self, round: Round, plan: StripePlan, found: Holdouts | None) -> str:
         """Call it at every look. The reason for a new plan, if a route gives one."""
@@ -47,6 +47,24 @@ class Routes:
         """Call it before these `overdue` owners are blamed. The reason for a new plan, if routes
         are at fault instead. The `slow` members have slow links."""
         return self._judge(plan, 0.0, slow) if overdue else ""
+
+    def strays(self) -> set[str]:
+        """The members with no owner at home that should now try another region's owners, since
+        most of their present ones are late. Nothing else tells their route from their link."""
+        context, now = self._context, self._context.clock.now
+        moved = self._moved_at.items()
+        self._moved_at = {name: at for name, at in moved if now - at < 2 * crossings.WINDOW_S}
+        late = {_ends(edge) for edge in late_edges(context) if edge.for_s >= crossings.WINDOW_S}
+        if not (late and context.last_plan):
+            return set()
+        (plan, slots), names = context.last_plan, set[str]()
+        for cell in cells.decode(plan.cells, slots):
+            guests = {*cell.others} - {*context.view.trees.get(cell.region, ()), *self._moved_at}
+            for name in guests:
+                if 2 * sum((owner, name) in late for owner in cell.owners) > len(cell.owners):
+                    names.add(name)
+        self._moved_at |= dict.fromkeys(names, now)
+        return names
 
     def _judge(self, plan: StripePlan, least_s: float, slow: Collection[str] = ()) -> str:
         """Once one route has been late for `least_s`, all that are late go with it."""
@@ -125,7 +143,7 @@ def fewest_ends(edges: Iterable[LateEdge]) -> int:
                 return True
         return False
 
-    return sum(match(sender, set()) for sender in [*receivers][:MAX_SEATS])
+    return sum(match(sender, set()) for sender in [*receivers][: cells.MAX_SEATS])
 
 
 def _ends(edge: LateEdge) -> Edge:
