@@ -12,8 +12,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
 from swarmfill.group.allreduce import cells, crossings, stripes
-from swarmfill.group.allreduce.holdouts import Edge, Holdouts, cover
-from swarmfill.group.allreduce.round import Round
+from swarmfill.group.allreduce.holdouts import Edge, cover
 from swarmfill.group.context import Context
 from swarmfill.group.leader.detours import Detours, late_edges
 from swarmfill.group.messages import LateEdge, StripePlan
@@ -28,7 +27,7 @@ class Routes:
         """After the last verdict, the total cannot reach this worker's region."""
         self._moved_at: dict[str, float] = {}
 
-    def look(self, round: Round, plan: StripePlan, found: Holdouts | None) -> str:
+    def look(self, plan: StripePlan) -> str:
         """Call it at every look. The reason for a new plan, if a route gives one."""
         ways, self.must_hand_over = self._detours, False
         if ways.follow_heartbeats() and {*ways.present().remote} != {*plan.remote}:
@@ -36,14 +35,7 @@ class Routes:
         # With no pace to keep, the tail of any large sum would pass for a slow route.
         return self._judge(plan, crossings.WINDOW_S) if plan.needed_rate else ""
 
-    def blame(
-        self,
-        plan: StripePlan,
-        found: Holdouts,
-        overdue: Collection[str],
-        slow: Collection[str],
-        are_cold: bool,
-    ) -> str:
+    def blame(self, plan: StripePlan, overdue: Collection[str], slow: Collection[str]) -> str:
         """Call it before these `overdue` owners are blamed. The reason for a new plan, if routes
         are at fault instead. The `slow` members have slow links."""
         return self._judge(plan, 0.0, slow) if overdue else ""
