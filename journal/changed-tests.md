@@ -403,9 +403,9 @@ Models that had not written these changes read their diffs. They did not run the
 | The simulator's judge, `Doubt.UNTRIED` and `_require_two` | They are looser, as [proof by parts](proof-by-parts.md) requires. In a job with no roots of parts, any member on trial is left out of the comparison. |
 | The simulator's judge, a misbuilt winner | It is stricter. It takes `on_trial` from the product, so a product that wrongly stayed on trial would switch it off. |
 | `test_self_check`, `everybody_is_proven` | The mutant removes two rules, so it no longer shows that one alone is needed. |
-| `test_slow_links`, one slow link | It is weaker than the fix requires. It no longer checks that a link that cannot bring the updates loses its vote. |
+| `test_slow_links`, one slow link | It is weaker than the fix requires. It no longer checks that a link that cannot bring the updates loses its vote. That check is back, with [the fix that it needed](bugs/cut-beside-a-narrow-voter-stops-the-run.md). |
 | A departure during a long update | It no longer checked that a leaver's vote moves soon, which hid [a new bug](bugs/leavers-kept-most-votes.md). That has a test now. |
-| `fault_pairs`, thin uplinks | The fault was made milder, after 9 of 16 stories had failed with the harsh one. The simulator keeps a link booked for up to 31 s after its heal. With a model that heals at once, none of the 16 failed. The model is not mended yet. |
+| `fault_pairs`, thin uplinks | The fault was made milder, after 9 of 16 stories had failed with the harsh one. The simulator keeps a link booked for up to 31 s after its heal. With a model that heals at once, none of the 16 failed. The model is mended, and the harsh fault is back as `choked uplinks`. |
 | `test_names` | It is stricter on buffers, and no longer checks the order of names. |
 | `torch/test_handover` | It gains a count that always runs, and has no outer momentum any more. |
 | `connectors/test_same_steps` | It is stricter on samples and restores. Its plain loader fills a short batch as the connector does, so it is no independent check of that. |

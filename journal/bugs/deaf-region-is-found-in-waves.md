@@ -1,6 +1,6 @@
 # A region that stops receiving can outlast a short overlap
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** a test of the sums, in the simulator, once owners began a sum before applying the last step.
 
@@ -8,10 +8,10 @@ Subject: Group. Rank 4. Open.
 
 **Cause.** Each member reports only the earliest hop that it lacks. So the leader may see one route into the region first, and the rest only a deadline after it has gone round that one.
 
-**What is fixed.** Members that trailed used to report nothing, and were found one level of their tree at a time. The wait was then 3.3 s.
-
 **Tried.** A shorter patience for such children cut out sound members below a slow head. Proposing only once every region has a holder found some of the broken routes, and the step was then proposed all the same.
 
-**What would mend it.** A second route into the same region could be blamed sooner. But the edges of a detour are cold, and would pass for broken.
+**Fix.** [The senders report their late edges](../slow-routes.md), whatever the receivers lack, so all the routes into the region are found in one plan. On real processes that took 1.8 s.
 
-**Test.** `tests/known/test_sums.py::test_a_black_hole_into_a_region_never_outlasts_a_short_overlap`
+**Cost.** None beyond that design's.
+
+**Test.** `tests/lab/simulator/test_slow_routes.py::test_a_black_hole_into_a_region_never_outlasts_a_short_overlap`

@@ -7,7 +7,7 @@ Subject: Group. Rank 3. Open.
 **How it showed.** Seven streaming workers had links of 2.8 times the syncs' rate, and the network failed for 15 s. From 60 to 90 s after its return they trained for 27 to 39% of the time, against 87% without the outage. Nothing was lost. At 1 Gbit/s it only delayed one sync.
 
 **Cause.** After the outage the old streams stand still, probably in TCP's back-off. The leader blames their ends, and bans them from owning for 30 s. The owners that are left cannot carry the sums, so it bans and rests whoever is last, each time for twice as long.
-A route that was cut just before an outage can also stay avoided for over 15 s after it. That was one of 80 stories of `benchmarks/group/fault_pairs.py`, with seed 60000108.
+A route that was cut just before an outage also stayed avoided for over 15 s after it, which [its filler](../slow-routes.md) has mended.
 
 **Remedy, not built.** [Fixed roles](../fixed-roles.md) renew the streams without blame, and have no bans.
 

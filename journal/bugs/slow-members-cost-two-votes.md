@@ -11,7 +11,7 @@ The first find was answered by excepting members that rest from the guarantee, w
 
 **Fix.** A name costs no seat. A member that rests, or is named and far behind, yields its seat to another candidate, and otherwise keeps it.
 Of those that are far behind, only one may keep a seat: with one voter that never votes, a run survives as many deaths as without it, but with two it survives fewer.
-A member that has given up following the updates has none, so that it can stand aside. `status` says how many deaths the run survives whenever slow links have cost it seats.
+A member that has given up following the updates has none, so that it can stand aside. Nor has one that [lacks totals which are no longer kept](cut-beside-a-narrow-voter-stops-the-run.md). `status` says how many deaths the run survives whenever slow links have cost it seats.
 
 **Cost.** A voter that rests is sent each proposal. If deaths make its vote needed while it is behind, the steps wait until it has caught up, and it says so. That took 28 s in the simulator, on a link of half the needed rate.
 

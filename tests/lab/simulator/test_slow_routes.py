@@ -9,6 +9,7 @@ import pytest
 from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce import crossings
+from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.context import Context
 from swarmfill.group.leader.detours import Detours
@@ -149,13 +150,35 @@ def test_one_that_the_stripes_have_failed_does_not_wait_for_those_of_each_later_
 
 
 def test_a_step_ends_although_a_member_that_it_awaits_cannot_get_the_last_total():
-    with run("abca", overlap=33) as world:
-        left_behind_a_slow_route(world)
-        began = world.timeline.now
-        world.timeline.run(30)
-        times = [at for at in world.checker.step_times if at > began]
-        assert max(b - a for a, b in itertools.pairwise((*times, world.timeline.now))) < 8
-        assert world.ledger.contributors[-1][1] == world.workers.keys()
+    with run("aaaa", overlap=33) as world:
+        network, counted = world.network, world.ledger.contributors
+        world.timeline.run(5)
+        network.up_gbps["w3"] = fault_table.needed_gbps(world) / 2
+        world.run_until(
+            lambda: view(world).slow_links.get("w3") is False and "w3" in counted[-1][1], "unnamed"
+        )
+        stream_s, send = network.stream_s, network.send
+        network.stream_s = lambda a, b, size: stream_s(a, b, size) + 60 * (b == "w3")
+        network.send = lambda end, sent: (sent.payload and sent.address == "w3") or send(end, sent)
+        since = len(world.checker.step_times) - 1
+        world.timeline.run(12)
+        times = *world.checker.step_times[since:], world.timeline.now
+        assert max(b - a for a, b in itertools.pairwise(times)) < 8
+
+
+def test_a_member_that_loses_its_stripes_is_not_put_on_an_avoided_route():
+    def story():
+        with run("abca", overlap=33) as world:
+            world.timeline.run(5)
+            fault_pairs.slow_route(world, "ab", 0.02)
+            world.timeline.run(6)
+            world.workers[view(world).proposer].node.replica.office._remedies._owners.unseat(["w1"])
+            before = len(world.ledger.contributors)
+            world.timeline.run(6)
+            syncs = [names for _, names in world.ledger.contributors[before:]]
+            assert len(syncs) > 12 and all(each == world.workers.keys() for each in syncs)
+
+    assert_needs_its_rule(story, CellPlanner, "_stranded", lambda *_: [])
 
 
 def test_members_with_no_owner_at_home_turn_to_a_region_that_they_reach_in_time():
