@@ -112,11 +112,11 @@ class Flow:
         self._width, self._full = FEW_STREAMS, False
         self._ordered_at: float | None = None
         self._paces = deque([(0.0, self._start_rate)])
-        self.told = Steering()
+        self.told, self.mute_s = Steering(), MUTE_S
 
     @property
     def mute(self) -> bool:
-        return self.meter.silent_s > MUTE_S + 4 * self.reading.rtt_s
+        return self.meter.silent_s > self.mute_s + 4 * self.reading.rtt_s
 
     @property
     def hoped_rate(self) -> float:

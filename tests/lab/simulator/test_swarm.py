@@ -1,5 +1,7 @@
 """Joiners behind one link divide the state among them, and serve each other."""
 
+import random
+
 import pytest
 
 from swarmfill.lab.simulator import story
@@ -261,3 +263,14 @@ def test_a_joiner_with_no_part_left_to_order_asks_for_no_room():
 
 def test_a_peer_that_once_measured_as_very_slow_is_used_again(monkeypatch):
     assert beside_a_misread_peer(monkeypatch).crossings < 0.5
+
+
+def test_each_byte_crosses_about_once_into_a_large_crowd_that_is_short_of_cores(monkeypatch):
+    refill = Refill(monkeypatch, 20, on_events=True)
+    world, chance = refill.world, random.Random(0)
+    while not all(each.join_s for each in refill.joiners) and world.timeline.now < 30:
+        if pulling := [each for each in refill.joiners if not each.join_s]:
+            world.pause(chance.choice(pulling).name, 0.6)
+        world.timeline.run(0.1)
+    refill.finish()
+    assert refill.crossings < 1.25

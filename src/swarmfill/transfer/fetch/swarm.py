@@ -37,6 +37,9 @@ _FEW_DRAFTS, _OPEN_S = 8, 4.0
 """Beyond a few, the drafts at peers hold no more than the joiner's link may carry in this time."""
 _CROWDS_DRAFTS, _CROWDS_OPEN_S = 7, 0.3
 """The same where peers give turns, so that no draft waits in a peer's queue."""
+_CROWDS_MUTE_S = 1.5
+"""Peers in a crowd are often late for want of a core, and then send what was given up after all."""
+_HIGHEST_PRIORITY = 1 << 64
 _LASTING = 8
 """There is a choice of so many part groups, so that joiners still differ in what they fetch."""
 _LARGE_SHARE = 0.15
@@ -63,7 +66,7 @@ class SwarmPlanner(Planner):
         self.waited_at = -math.inf
         """When this joiner last sat idle, waiting for a part group that a peer had claimed."""
         self.takes_turns = False
-        """It is one of a lone founder's crowd."""
+        """It is one of a large swarm, in which each sends to a few at a time."""
         self._held_nearby = frozenset[int]()
         self.wanted: set[str] = set()
         """The names of those from whom it would order a part group if it were its turn."""
@@ -101,12 +104,14 @@ class SwarmPlanner(Planner):
         return self._priorities[address]
 
     def _is_presumed_claimed(self, part_group: int) -> bool:
-        """Whether a silent peer is likely importing this.
+        """Whether a silent peer is likely importing this. It cannot say so before its sidecar is up.
 
-        It cannot say so before its sidecar is up.
+        In a large swarm it may have chosen any, so until all are heard each keeps to its own share.
         """
-        is_shared = self._silent and part_group not in self._large
-        return bool(is_shared) and self._owners[part_group] in self._silent
+        if not self._silent or part_group in self._large:
+            return False
+        owner = self._owners[part_group]
+        return owner != self._address if self.takes_turns else owner in self._silent
 
     def read(self, now: float, offers: Mapping[str, Offer], held: bool = False) -> list[int]:
         members = (d for d in self.donors.values() if d.name in offers and not d.offer.peer)
@@ -126,12 +131,14 @@ class SwarmPlanner(Planner):
             self._lone_drafts = {*ledger.drafts.values()} if not self._import_bytes else set()
             return
         peers = [each for each in suppliers if each.offer.peer and each.is_able(self._now)]
-        near = [each for each in suppliers if each.offer.near_peer and not each.stalled]
+        near = [each for each in suppliers if each.offer.near_peer]
         former, self.importers = self.importers, self._choose_importers()
         for peer in (each for each in former if each.offer.peer and each not in self.importers):
             self._from_peers |= dict.fromkeys((peer.queue | peer.planned).values(), peer)
         self._drop_slow_peers(peers)
-        self._drop_duplicate_imports(near)
+        self._drop_duplicate_imports([each for each in near if not each.stalled])
+        for peer in peers if self.takes_turns else ():
+            peer.flow.mute_s = _CROWDS_MUTE_S
         local = (d.held for d in peers if self.takes_turns and d.flow.reading.rtt_s <= FAR_S)
         self._held_nearby = frozenset[int]().union(*local)
         self._fetch_from(peers)
@@ -355,6 +362,7 @@ class SwarmPlanner(Planner):
         givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
         # One that owes nothing by now has been passed over, whatever rate might be hoped of it.
         rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers if d.owed_bytes)
+        rate = math.inf if any(each.offer.queued for each in givers) else rate
         awaited = {n for n in free if not any(self._can_give(d, n) for d in givers)}
         if any(each.flow.reading.rtt_s < FAR_S for each in self.importers):
             # With no crowd to relieve, a near member is as good a source as a near standby.
@@ -381,7 +389,10 @@ class SwarmPlanner(Planner):
             return False
         import_s = self._shape.part_group_bytes[part_group] / self._import_rate
         rtt_s = max(each.flow.reading.rtt_s for each in self.importers)
-        late = self._now - since > _PATIENCE * import_s + _PATIENCE_RTTS * rtt_s + _PATIENCE_S
+        patience_s = _PATIENCE * import_s + _PATIENCE_RTTS * rtt_s + _PATIENCE_S
+        if self.takes_turns:  # Or many would take over before any had heard of another.
+            patience_s += _CROWDS_MUTE_S * (2 + self._ranks[part_group] / _HIGHEST_PRIORITY)
+        late = self._now - since > patience_s
         self.waited_at = self.waited_at if late else self._now
         return late
 
@@ -397,9 +408,10 @@ class SwarmPlanner(Planner):
             own, known = priority(self._name, part_group), self._overridden.get(part_group, ())
             rivals = [d for d in near if d.covers(part_group) and d.name not in known]
             yields = any(part_group in d.held or priority(d.name, part_group) > own for d in rivals)
-            # A claim that comes long after this one is a takeover, by a peer that is idle.
+            # A claim that comes long after this one is a takeover, by a peer that is idle. In a
+            # crowd it may only have been heard late, and both would yield.
             began_at = self._began_at[draft] = began.get(draft, self._now)
-            yields |= bool(rivals) and self._now - began_at > _CROSSING_S
+            yields |= bool(rivals) and not self.takes_turns and self._now - began_at > _CROSSING_S
             # What it had ordered before it knew of the swarm, every other joiner has ordered too.
             if yields or (draft in self._lone_drafts and (self._swarm or self.takes_turns)):
                 self._start_again(draft, "a peer imports it", failed=False)
