@@ -268,9 +268,8 @@ def test_a_peer_that_once_measured_as_very_slow_is_used_again(monkeypatch):
 def test_each_byte_crosses_about_once_into_a_large_crowd_that_is_short_of_cores(monkeypatch):
     refill = Refill(monkeypatch, 20, on_events=True)
     world, chance = refill.world, random.Random(0)
-    while not all(each.join_s for each in refill.joiners) and world.timeline.now < 30:
-        if pulling := [each for each in refill.joiners if not each.join_s]:
-            world.pause(chance.choice(pulling).name, 0.6)
+    for _ in range(35):
+        world.pause(chance.choice(refill.joiners).name, 0.6)
         world.timeline.run(0.1)
     refill.finish()
-    assert refill.crossings < 1.25
+    assert refill.crossings < 1.2

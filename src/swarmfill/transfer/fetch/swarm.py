@@ -104,9 +104,10 @@ class SwarmPlanner(Planner):
         return self._priorities[address]
 
     def _is_presumed_claimed(self, part_group: int) -> bool:
-        """Whether a silent peer is likely importing this. It cannot say so before its sidecar is up.
+        """Whether a silent peer is likely importing this.
 
-        In a large swarm it may have chosen any, so until all are heard each keeps to its own share.
+        It cannot say so before its sidecar is up. In a large swarm it may have chosen any, so each
+        joiner keeps to its own share until all are heard.
         """
         if not self._silent or part_group in self._large:
             return False
@@ -131,7 +132,8 @@ class SwarmPlanner(Planner):
             self._lone_drafts = {*ledger.drafts.values()} if not self._import_bytes else set()
             return
         peers = [each for each in suppliers if each.offer.peer and each.is_able(self._now)]
-        near = [each for each in suppliers if each.offer.near_peer]
+        # In a crowd some peer has always stalled, and what it holds has reached others by then.
+        near = [d for d in suppliers if d.offer.near_peer and (self.takes_turns or not d.stalled)]
         former, self.importers = self.importers, self._choose_importers()
         for peer in (each for each in former if each.offer.peer and each not in self.importers):
             self._from_peers |= dict.fromkeys((peer.queue | peer.planned).values(), peer)
