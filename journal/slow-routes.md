@@ -42,11 +42,11 @@ The leader inferred a broken route from what the owners lacked, and used it agai
 | The links between the leader's region and another carry 2 Mbit/s | **81%**; 96, 95% | **0%**, with two new pulls; 100% | never avoided; 4.1, 6.7 s |
 | ... 0.2 Mbit/s; 4 Mbit/s | 97%; 98% | 100% | 7.7 s; 3.9 s |
 | ... between the two other regions | 96% | 100% | 4.4 s |
-| They are cut | 96%; 97% | 100%; 100% | **14.9 s**; 4.8 s |
+| They are cut | 96%; 97, 96% | 100%; 100% | **14.9 s**; 4.8, 8.7 s |
 | Large packets out of a region are lost | 95%; 96, 97% | 100%; 100% | given up after 14 s of the fault, with five more plans; 6.7, 4.1 s |
-| Every machine is cut off for 12 s | | | no route was blamed |
+| Every machine is cut off for 12 s | | | none in two runs. In a third, before the table's last change below, one for 5 s |
 
-A cell with a semicolon has the old code first, but for the second row. The slow route was blamed after 1.6 to 1.9 s. With sums of 6 MB that the trainers wait for, the slow route paused them for 13.2 s and left one member out before, and now for 4.9 s with all counting.
+A cell with a semicolon has the old code first, but for the second row. The new code's runs are of several of its states. The slow route was blamed after 1.6 to 1.9 s. With sums of 6 MB that the trainers wait for, the slow route paused them for 13.2 s and left one member out before, and now for 4.9 s with all counting.
 
 **In the simulator,** each route's capacity is shared. The figures are the training of the other regions in 40 s, with one seed.
 
@@ -66,7 +66,8 @@ At 9755709b, among 16 workers, no route was blamed under `noisy`, `capped`, `slo
 | Point 6 | A region of two behind NAT, and a slow route to one of their hosts: their offers in the last 8 of 30 s | 50% | 100% |
 | Further regions' suppliers | A lone member is 19 steps behind a slow route: level after | not in 20 s | 6 s |
 | No wait for the later stripes | A region of two, the same | 4.5 s | 0.5 s |
-| No judging after an outage | Streams come back within 6 s: seeds of 16 in which a route was avoided | 11 | 5, with their heartbeats' routes |
+| No judging after an outage | Streams come back within 6 s: seeds of 16 in which a route was avoided | 11 | 5 |
+| Nor by the heartbeats, while the links still come back | The same | 5 | 0 |
 
 ## Thresholds
 

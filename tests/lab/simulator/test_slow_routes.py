@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import random
 from unittest import mock
 
 import pytest
@@ -107,6 +108,20 @@ def test_no_route_is_blamed_for_the_streams_that_back_off_after_an_outage():
             assert not any(("b", "c") in routes for (_, routes), _ in avoid.call_args_list)
 
     assert_needs_its_rule(story, crossings, "note_outage", lambda *_: None)
+
+
+@pytest.mark.parametrize(("regions", "seed"), [("abcabca", 0), ("abcabcabc", 1)])
+def test_nor_for_the_links_that_come_back_last(regions, seed):
+    with run(regions, seed=seed) as world:
+        world.timeline.run(5)
+        world.cut(world.workers, world.workers)
+        world.timeline.run(8)
+        world.heal()
+        chance, blocked = random.Random(seed), world.network.blocked
+        for pair in itertools.permutations(world.workers, 2):
+            blocked.add(pair)
+            world.timeline.later(chance.uniform(0, 6), blocked.discard, pair)
+        assert not any(avoided_within(world, 6))
 
 
 def test_a_black_hole_into_a_region_never_outlasts_a_short_overlap():

@@ -144,8 +144,12 @@ class Detours:
             self.broken[route] = self._context.clock.now + _HELD_S, max(known, last_sum)
 
     def _silent_routes(self) -> list[Edge]:
-        relayed = [(self._context.me.region, region) for region in self._relays()]
-        pairs = (*parted_regions(self._context), *relayed)
+        """The links come back one by one after an outage, so none is missed until they stop."""
+        context, now = self._context, self._context.clock.now
+        parted = parted_regions(context)
+        if now < min(context.backs_off_until, context.peers.returned_at + crossings.WINDOW_S):
+            parted = [pair for pair in parted if pair in self.broken]
+        pairs = (*parted, *((context.me.region, region) for region in self._relays()))
         return [route for a, b in pairs for route in ((a, b), (b, a))]
 
     def _failing_trials(self) -> list[Edge]:
