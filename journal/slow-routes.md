@@ -18,7 +18,7 @@ The leader inferred a broken route from what the owners lacked, and used it agai
 4. **Nothing is blamed** while no two of three or more regions are on time with each other, nor after an outage for as long as that lasted, up to 10 s. Nobody is muted in favor of a region that is silent.
 5. **Filler is the trial.** Up to 16 members at one end each send their part of the route's need to one at the other, on streams of their own. No more is in flight than has lately arrived. A try that does not show 1.4 times the need rests for 3 s, and the next has new streams. The route is avoided until 3 s after most of them last failed. The log's `apart` is all that starts them, so a new leader needs nothing else.
 6. **A member with no owner at home** cannot tell its route from its link. If most of its owners' edges to it are late, it moves to the next region's, and it is never put on an avoided route.
-7. **A member that trails** asks a member each of two further regions, if no supplier at home has the update. Once the stripes have failed it, it does not wait for those of the steps that have been decided meanwhile.
+7. **A member that trails** asks a member each of two further regions, if no supplier at home has the update.
 
 `allreduce/crossings.py` has points 1 and 5, and both drivers use it. `leader/routes.py` has 2, 3, 4 and 6, and `leader/detours.py` ends the penalty.
 
@@ -65,7 +65,6 @@ At 9755709b, among 16 workers, no route was blamed under `noisy`, `capped`, `slo
 | --- | --- | --- | --- |
 | Point 6 | A region of two behind NAT, and a slow route to one of their hosts: their offers in the last 8 of 30 s | 50% | 100% |
 | Further regions' suppliers | A lone member is 19 steps behind a slow route: level after | not in 20 s | 6 s |
-| No wait for the later stripes | A region of two, the same | 4.5 s | 0.5 s |
 | No judging after an outage | Streams come back within 6 s: seeds of 16 in which a route was avoided | 11 | 5 |
 | Nor by the heartbeats, while the links still come back | The same | 5 | 0 |
 
@@ -83,6 +82,7 @@ So they are no fewer. Five of the named ones now belong to a measurement, and no
 - **A greedy cover, and half of the ends.** Two stalled owners in each region of eight passed for a broken route, and the leader's region was then muted.
 - **Disregarding only the stalls that began in an outage.** An edge that was idle then stalls afterwards.
 - **Muting whichever side the detour picks.** In the first second of a full cut, the leader muted its own region in favor of one that it could not hear.
+- **Waiting for no later stripes once some have failed,** in 47b9a1e6. It gained 4 s in one story of four, and nothing in the others or for a holder that gets none. So it went.
 - **Moving a member on, by itself.** Each new deal put it back by its name's hash.
 - **A step that awaited such a member never ended.** It was named and lagged, so it used up the room that the step needed to go without it. And the last deadline began only with the ruling, which waited for it too.
 
@@ -92,3 +92,4 @@ So they are no fewer. Five of the named ones now belong to a measurement, and no
 - Two regions of like size run at their slow route's pace.
 - Slices that a member has asked for across a slow route hold the leader's messages to it up. One step took 7 s so, in the simulator.
 - Nothing here has run on more than seven real workers, or 24 simulated ones.
+- If a region's own links crawl for 6 to 14 s while its route is slow, and only they heal, its members are level again within 5 s. But in four simulated stories some sync still went without them 20 s later.

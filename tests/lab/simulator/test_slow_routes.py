@@ -1,6 +1,5 @@
 """A route is avoided while its senders find it late, and filler shows when it has healed."""
 
-import functools
 import itertools
 import random
 from unittest import mock
@@ -12,7 +11,6 @@ from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce import crossings
 from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.catchup.learner import Follower
-from swarmfill.group.context import Context
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.routes import Routes
 from swarmfill.lab.simulator.model import Host
@@ -145,23 +143,17 @@ def left_behind_a_slow_route(world):
     return [world.workers[name] for name in behind]
 
 
-def draws_level(regions, within_s):
-    with run(regions, overlap=33) as world:
+def draws_level():
+    with run("abca", overlap=33) as world:
         behind, lags = left_behind_a_slow_route(world), []
-        for _ in range(2 * within_s):
+        for _ in range(16):
             world.timeline.run(0.5)
             lags.append(max(view(world).step - each.step for each in behind))
         assert min(lags) < 4 and all(each.life.pulls == 1 for each in behind)
 
 
 def test_a_region_that_is_behind_catches_up_through_a_third():
-    story = functools.partial(draws_level, "abca", 8)
-    assert_needs_its_rule(story, Follower, "_far_suppliers", lambda *_: [])
-
-
-def test_one_that_the_stripes_have_failed_does_not_wait_for_those_of_each_later_step():
-    never = property(lambda _: 0, lambda *_: None)
-    assert_needs_its_rule(lambda: draws_level("abcabc", 3), Context, "copies_until", never)
+    assert_needs_its_rule(draws_level, Follower, "_far_suppliers", lambda *_: [])
 
 
 def test_a_step_ends_although_a_member_that_it_awaits_cannot_get_the_last_total():

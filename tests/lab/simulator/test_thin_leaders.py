@@ -11,7 +11,6 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group.allreduce import attempts
 from swarmfill.group.catchup.learner import Follower
-from swarmfill.group.context import Context
 from swarmfill.group.leader.drag import Drag
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import assert_needs_its_rule, view
@@ -65,7 +64,7 @@ def test_the_lead_finds_the_one_holder_whose_link_carries_every_stripe(rates):
         assert syncs_in(world, 10) >= 0.9 * 10 / 0.4
 
 
-def test_later_slots_that_move_do_not_keep_a_member_waiting_for_a_lost_stripe(monkeypatch):
+def test_later_slots_that_move_do_not_keep_a_member_waiting_for_a_lost_stripe():
     def story():
         with run(dialable=5, overlap=33, holders_gbps=(10, 10, 10)) as world:
             world.network.is_metered, holder = False, world.workers["h1"]
@@ -81,8 +80,6 @@ def test_later_slots_that_move_do_not_keep_a_member_waiting_for_a_lost_stripe(mo
             assert view(world).step - node.context.view.step <= 2
 
     assert_needs_its_rule(story, attempts, "_period_s", lambda _: math.inf)
-    never = property(lambda _: 0, lambda *_: None)  # A second guard.
-    monkeypatch.setattr(Context, "copies_until", never, raising=False)
     assert_needs_its_rule(story, Follower, "_is_tight", lambda _: True)
 
 

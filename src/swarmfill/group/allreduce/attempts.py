@@ -133,14 +133,7 @@ class Attempts:
         tail_s = patience * _TAIL_S + 2 * (self._link_s or _period_s(self.exchange.plan))
         tail_at = max(self._offered_at, self._started_at) + tail_s
         until = min(self._moved_at + patience * _STILL_S, tail_at)
-        if headway.summed:
-            return True
-        if context.clock.now >= until + context.clock.allowance_s:
-            # The totals that have been decided meanwhile are queued on the same way.
-            steps = (peer.state.step for peer in context.peers.table.values())
-            context.copies_until = max(context.copies_until, *steps, 0)
-            return False
-        return context.view.step + 1 >= context.copies_until
+        return bool(headway.summed) or context.clock.now < until + context.clock.allowance_s
 
     @property
     def finishing(self) -> bool:
