@@ -146,7 +146,7 @@ def test_each_byte_crosses_once_into_a_large_crowd():
 def test_a_large_crowd_outlives_all_that_fetch_for_it():
     crowd = Crowd(22)
     crowd.play(1)
-    crowd.learners = sorted(crowd.learners, key=lambda name: priority(name, 0))[5:]
+    crowd.learners = sorted(crowd.learners, key=lambda name: priority(name, 0))[3:]
     crowd.play(8)
     assert crowd.play(2) < 2.5
     crowd.require_all_right()

@@ -35,6 +35,8 @@ _SHARED_RACE_S = 0.3
 _PING_S, _SILENCE_S = 0.2, 0.5
 _PEER_WAIT_S, _STRAGGLER_S = 2.0, 1.0
 """How long a peer may take for its first answer, and for a piece when most others have come."""
+_CROWDS_SLACK_S = 2.5
+"""The few that fetch for a large crowd get so much longer, since all the rest draw on them."""
 _HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
 
@@ -338,11 +340,12 @@ class Fetcher:
                 # A peer drops requests until it has a view, and then answers only later ones.
                 if self._answered.get(address, math.inf) > index:
                     self._ask_peer(address, download, start)
+        slack_s = _CROWDS_SLACK_S * self.sharers.is_crowd
         for address, asked_at in overdue.values():
             silence_s = _SILENCE_S if address in self._answered else _PEER_WAIT_S
-            silence_s += self._context.clock.allowance_s
+            silence_s += self._context.clock.allowance_s + slack_s
             is_silent = now - self._pinged_at.get(address, now) > silence_s
-            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S
+            straggles = now - max(asked_at, download.most_at) > _STRAGGLER_S + slack_s
             if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
                 self.sharers.was_late(address)

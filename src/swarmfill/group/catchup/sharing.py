@@ -19,12 +19,13 @@ from swarmfill.group.context import Context
 _FIRST_REST_S, _LONGEST_REST_S = 2.0, 600.0
 _STAR_PEERS = 16
 """With so few peers, all of them share the slices."""
-_CORE = 5
-"""Otherwise the first so many do."""
+_CORE = 3
+"""Otherwise the first so many do. If they fail each other, the members send so many copies."""
 _ELDERS, _NEIGHBORS = 2, 7
 """Of a learner's neighbors, so many come before it, so that each has a way to the first."""
-_STARVED_S, _STARVED_S_PER_PLACE, _MOST_STARVED_S = 4.0, 0.2, 10.0
-"""Learners turn to the members one after another, since one copy may be enough for them all."""
+_ORPHANED_S, _STARVED_S = 2.0, 15.0
+"""A learner that gets nothing turns to the members after so long, without such a way and with it.
+If many did so for a mere delay, the members' links would make it longer."""
 
 
 class Sharers:
@@ -35,8 +36,6 @@ class Sharers:
         self._star: frozenset[str] = frozenset()
         self.neighbors: list[str] = []
         """Whom it asks in place of the members, in order. Empty if it shares slices instead."""
-        self.patience_s = 0.0
-        """For how long they may bring it nothing."""
         self._ahead: dict[int, list[str]] = {}
         """By slice: the peers that come before this learner."""
         self._rests: dict[str, tuple[float, float]] = {}
@@ -63,7 +62,14 @@ class Sharers:
         liked = sorted(self.addresses, key=lambda each: (each in self._far, -affinity(own, each)))
         elders = sorted(order[:place], key=lambda each: -affinity(own, each))
         self._star, self.neighbors = frozenset(), [*dict.fromkeys((*elders[:_ELDERS], *liked))]
-        self.patience_s = min(_STARVED_S + _STARVED_S_PER_PLACE * place, _MOST_STARVED_S)
+
+    @property
+    def patience_s(self) -> float:
+        """For how long its neighbors may bring it nothing."""
+        peers = self._context.peers
+        elders = filter(None, map(peers.table.get, self.neighbors[:_ELDERS]))
+        has_way = any(peers.reachable(each) and each.state.index >= 0 for each in elders)
+        return _STARVED_S if has_way else _ORPHANED_S
 
     def suppliers(self) -> list[str]:
         """One that is silent is still watched, for its return."""
