@@ -86,3 +86,25 @@ def test_a_repair_costs_only_the_damaged_parts_work(configs, row):
     others = synced[[each for each in range(PARTS) if each != part]]
     assert torch.allclose(others, torch.full_like(others, len(commits)), atol=0.3)
     assert 0 < synced[part].min() <= synced[part].max() < len(commits) + 0.3
+
+
+def test_steps_of_a_model_that_was_given_the_damage_do_not_count(configs):
+    (_, founder), (model, replica) = (build(torch.float32, (1 << 16) + 64) for _ in "ab")
+    with founder.found(configs[0]), replica.join(configs[1]) as worker:
+
+        def step(size):
+            (-size * model[0].sum()).backward()
+            return worker.commit()
+
+        while worker.name not in step(0.0).contributors:
+            pass
+        with replica._synced.lock:
+            part = (replica._synced.syncs + 3) % PARTS
+            replica._synced.arrays[part][0, -1] += 1e30
+            replica._reset(part)
+        while not step(1.0).reloaded:
+            pass
+        for _ in range(3 * 8):
+            step(0.0)
+        (synced,) = replica.synced().values()
+    assert synced.abs().max() < 0.1
