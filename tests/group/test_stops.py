@@ -50,3 +50,11 @@ def test_stops_that_take_a_small_share_never_add_up():
     for _ in range(200):
         machine.stop(0.4)
         assert machine.run(1.6) is not Running.STARVED
+
+
+@pytest.mark.parametrize("stop_s", [0.5, 0.8])
+def test_a_machine_that_never_ceases_to_stop_has_a_turn_in_every_minute(stop_s):
+    machine = Machine()
+    for _ in range(5):
+        found = [machine.burst(1, stop_s) for _ in range(70)]
+        assert 6 <= found.count(Running.FITFULLY) < found.count(Running.STARVED)

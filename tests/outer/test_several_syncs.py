@@ -116,7 +116,7 @@ def test_a_sum_of_another_models_parts_is_refused():
 
 def test_the_longest_step_fits_a_note_and_stays_within_its_limit_of_bytes():
     schedule, large = Schedule.of(1000, None, 999, 10**10), 10**9
-    assert schedule.most_syncs(36_000_000) == 12 and schedule.most_syncs(10**9) == 1
+    assert schedule.most_syncs(36_000_000) == 11 and schedule.most_syncs(10**9) == 1
     sizes = Offered(0.1, large)
     entry = Entry(0.1, large, True, Claim(sizes, True, sizes, 0.1, life=large))
     report = Report(large, large, bytes(MAX_NOTE_BYTES // 2), large)

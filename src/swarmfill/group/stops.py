@@ -16,6 +16,9 @@ _LATELY_S, _STARVED, _FED = 15.0, 1 / 3, 1 / 6
 """A worker is starved from when its stops take the first share of the last seconds, until they take
 the second. A burst that is over before then costs the group less than going without it would."""
 
+_TURN_S = 45.0
+"""After so long it starts afresh, so its work counts now and then. It may alone hold some data."""
+
 _MOST_COUNTED_S = 1.0
 """Of one stop. A long one is a single event, such as a move to another host."""
 
@@ -31,19 +34,26 @@ class Stops:
 
     def __init__(self) -> None:
         self._last_at = -math.inf, -math.inf
-        self._share, self._is_starved = 0.0, False
+        self._share, self._stopped_s = 0.0, 0.0
+        self._starved_at: float | None = None
+        """On a clock that includes the stops."""
 
     def stopped(self, for_s: float, now: float) -> None:
         kept = math.exp(-min(for_s, _MOST_COUNTED_S) / _LATELY_S)
         share = 1 - (1 - self._share_at(now)) * kept
+        self._stopped_s += for_s
+        if self._starved_at is None and share > _STARVED:
+            self._starved_at = now + self._stopped_s
         # No more is remembered, so it is back about ten seconds after its last stop.
-        self._share, self._is_starved = min(share, _STARVED), self._is_starved or share > _STARVED
-        self._last_at = self._last_at[1], now
+        self._share, self._last_at = min(share, _STARVED), (self._last_at[1], now)
 
     def running(self, now: float) -> Running:
-        self._is_starved = self._is_starved and self._share_at(now) > _FED
-        if self._is_starved:
-            return Running.STARVED
+        if self._starved_at is not None:
+            if now + self._stopped_s - self._starved_at > _TURN_S:
+                self._share = 0.0
+            if self._share_at(now) > _FED:
+                return Running.STARVED
+            self._starved_at = None
         return Running.FITFULLY if now - self._last_at[0] < _AGAIN_S else Running.STEADILY
 
     def _share_at(self, now: float) -> float:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 
-_MOST_SYNCS = 12
+_MOST_SYNCS = 11
 """In one step of the group. Their entries must fit a note beside the longest report."""
 _MOST_BYTES = 512 << 20
 """Of a step with several syncs. A worker needs memory for five such sums."""
@@ -45,6 +45,11 @@ class Schedule:
     def lead(self) -> int:
         """The most steps that a trainer takes before the group's answer to a report reaches it."""
         return 2 * (self.overlap + math.ceil(self.stride)) + 2
+
+    @property
+    def hides_sums(self) -> bool:
+        """With a shorter overlap, trainers wait for every sum."""
+        return 3 * self.overlap >= self.stride
 
     def most_syncs(self, offer_bytes: int) -> int:
         """How many syncs one step of the group may carry.

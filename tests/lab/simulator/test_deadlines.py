@@ -128,7 +128,7 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
     monkeypatch,
 ):
     def story():
-        with run("abc" * 8, overlap=33, seed=3) as world:
+        with run("abc" * 8, overlap=33) as world:
             hosts, slow = world.network.hosts, {f"w{n}" for n in range(18, 24)}
             pairs = itertools.permutations(world.workers, 2)
             far = ((a, b) for a, b in pairs if hosts[a].region != hosts[b].region)

@@ -14,6 +14,9 @@ class Patient(SyncPace):
     def syncs_ahead(self, now, steps_left):
         return 0
 
+    def behind(self, now, steps_left):
+        return 0
+
 
 def keep_in_lockstep(monkeypatch, overlap):
     """Every trainer is waited for, and every sync comes as late as the overlap allows."""

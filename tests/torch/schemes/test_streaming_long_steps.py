@@ -2,6 +2,7 @@
 
 import math
 import threading
+import time
 
 import pytest
 import torch
@@ -200,3 +201,23 @@ def test_work_that_misses_a_sum_goes_out_with_the_parts_next_sync(configs, monke
 
     together(configs, [each.replica for each in trainers], loop)
     assert (trainers[0].counts[:, : LENGTH if dealt else 4 * PARTS] - 1).abs().max() < 0.05
+
+
+def test_trainers_that_wait_for_slow_sums_do_not_trail_the_pace(configs):
+    trainers, behind = [Trainer(dealt=False, overlap=0) for _ in range(2)], []
+
+    def loop(index, worker):
+        synced = trainers[index].replica._synced
+
+        def slowly(*arguments, apply=synced.apply):
+            time.sleep(0.05)
+            outcome = apply(*arguments)
+            behind.extend(header.behind for header in outcome.headers.values())
+            return outcome
+
+        synced.apply = slowly
+        while worker.step < PARTS:
+            trainers[index].step(worker, 2 * worker.step + index)
+
+    together(configs, [each.replica for each in trainers], loop)
+    assert behind and not any(behind)

@@ -107,7 +107,7 @@ class StreamingSyncThread(SyncThread):
             ahead = min(spanned, most)
             if self._box.is_late(step):  # Its overlap may be shorter than the group's steps.
                 ahead = max(ahead, pace.syncs)
-            paced = step + pace.behind(time.monotonic(), schedule.step_after(coming + 1) - step)
+            paced = step + self._behind(time.monotonic(), schedule.step_after(coming + 1) - step)
             furthest = max(schedule.syncs_by(paced + pace.may_overrun), coming + ahead)
             if self._consignor.is_ahead:  # Each copy is soon encoded, so more can follow then.
                 reached = schedule.syncs_by(step + pace.may_overrun)
@@ -226,8 +226,7 @@ class StreamingSyncThread(SyncThread):
             header, copies = box.draft(pace.syncs, sends, hung)
             header, works = self._timed(header, now), not hung or pace.warms_up(now)
             wanted_syncs = pace.sending(now, self._steps_left(pace.syncs), header.behind)
-            is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
-            consignor.period_s = pace.period_s if is_hidden else 0.0
+            consignor.period_s = pace.period_s if self._schedule.hides_sums else 0.0
             slack_s = pace.spare_s(now, self._steps_left(), self._schedule.overlap)
             consignor.hear(now)
             reached = self._schedule.syncs_by(box.position)
@@ -273,9 +272,13 @@ class StreamingSyncThread(SyncThread):
         """Adds where the trainer is."""
         timing = (0.0, 0.0) if self._box.resting else self._pace.timing(now, self._steps_left())
         due = sum(self._steps_left(at + 1) <= 0 for at in range(self._pace.syncs))
-        behind = self._pace.behind(now, self._steps_left()) if timing[0] else 0
+        behind = self._behind(now, self._steps_left()) if timing[0] else 0
         header = header._replace(step_s=timing[0], left_s=timing[1], behind=behind)
         return header._replace(due=due * self._pace.near)
+
+    def _behind(self, now: float, steps_left: int) -> int:
+        """If trainers wait for the sums, the pace waits too."""
+        return self._pace.behind(now, steps_left) if self._schedule.hides_sums else 0
 
     def _steps_left(self, syncs: int = 1) -> int:
         return self._box.steps_left(syncs)
