@@ -143,6 +143,31 @@ def test_each_byte_crosses_once_into_a_large_crowd():
     crowd.require_all_right()
 
 
+def test_a_learner_that_came_before_its_crowd_gets_the_updates_that_the_rest_never_had():
+    crowd = Crowd(20)
+    *others, early = sorted(crowd.learners, key=lambda name: priority(name, 0))
+    crowd.learners = []
+    crowd.advance(1.5)
+    for name in others:
+        follow = events.Follow(crowd.view.run, crowd.view.step, ("w0", "w1"), 1 << 40)
+        crowd.nodes[name].command(follow, crowd.now)
+        crowd.nodes[name].command(events.Pulling({}, (*others, early)), crowd.now)
+    crowd.learners = [*others, early]
+    crowd.advance(5)
+    crowd.learners = [early]
+    crowd.require_all_right()
+
+
+def test_a_large_crowd_whose_pulls_end_with_a_backlog_still_shares_it():
+    crowd = Crowd(20)
+    crowd.uplink.bytes_per_s = 0.3 * crowd.needed
+    crowd.play(3)
+    for name in crowd.learners:
+        crowd.nodes[name].command(events.Applied(crowd.first_step), crowd.now)
+    crowd.play(3)
+    assert 0 < len({send.address for send in crowd.uplink.queue if send.payload}) <= 3
+
+
 def test_a_large_crowd_outlives_all_that_fetch_for_it():
     crowd = Crowd(22)
     crowd.play(1)

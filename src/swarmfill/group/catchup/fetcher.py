@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from swarmfill.bulk.earliest_finish import deal
@@ -35,7 +35,7 @@ _SHARED_RACE_S = 0.3
 _PING_S, _SILENCE_S = 0.2, 0.5
 _PEER_WAIT_S, _STRAGGLER_S = 2.0, 1.0
 """How long a peer may take for its first answer, and for a piece when most others have come."""
-_CROWDS_SLACK_S = 2.5
+_CROWDS_SLACK_S = 1.0
 """The few that fetch for a large crowd get so much longer, since all the rest draw on them."""
 _HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
@@ -109,6 +109,11 @@ class Fetcher:
     def listed(self) -> int:
         """The index of the last record that it holds without its update, or -1."""
         return next(reversed(self._downloads), -1)
+
+    @property
+    def lacking(self) -> Collection[str]:
+        """Those who have said that they do not have the next update, and never will."""
+        return download.lacking if (download := self._next()) else ()
 
     def clear(self) -> None:
         self._downloads.clear()

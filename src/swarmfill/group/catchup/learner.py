@@ -383,6 +383,9 @@ class Follower:
             self.fetcher.clear()
             return
         settles = not self._is_settled and now - self._pulled_at > _SETTLING_S
+        # A crowd's pulls end together, and their backlogs would all fall on the members.
+        in_crowd = self.fetcher.sharers.is_crowd and not (context.ranked or self._is_settled)
+        settles &= not (in_crowd and self.pace.behind_s > _LATE_S)
         if settles or view.members is not self._members:
             self._is_settled |= settles
             self._add_members()
@@ -396,7 +399,12 @@ class Follower:
             self.suppliers = [*dict.fromkeys((*self.suppliers, *self._far_suppliers(view)))]
             self.fetcher.poll([*map(context.peers.at, self.suppliers)], most)
             return
-        if self.fetcher.sharers.neighbors and not self._is_settled and self._fetch_in_crowd(view):
+        if (
+            in_crowd
+            and not settles
+            and self.fetcher.sharers.neighbors
+            and self._fetch_in_crowd(view)
+        ):
             return
         spare = self._width
         if spare == _SUPPLIERS and not self._is_settled:  # Its peers fetch most of each update.
@@ -424,9 +432,10 @@ class Follower:
         self.suppliers = sharers.suppliers()
         asked = [each for each in map(peers.at, self.suppliers) if peers.reachable(each)]
         asked = [each for each in asked if not each.foreign]
-        if any(each.state.index > view.index for each in asked):
+        lacking, waited_s = self.fetcher.lacking, self._context.clock.now - self._progress_at
+        if any(each.state.index > view.index and each.address not in lacking for each in asked):
             self._is_starved = False
-        elif not asked or self._context.clock.now - self._progress_at > sharers.patience_s:
+        elif not asked or waited_s > sharers.patience_s(lacking):
             self._is_starved = True
         if not self._is_starved:
             self.fetcher.poll(asked)

@@ -63,11 +63,10 @@ class Sharers:
         elders = sorted(order[:place], key=lambda each: -affinity(own, each))
         self._star, self.neighbors = frozenset(), [*dict.fromkeys((*elders[:_ELDERS], *liked))]
 
-    @property
-    def patience_s(self) -> float:
-        """For how long its neighbors may bring it nothing."""
+    def patience_s(self, lacking: Collection[str]) -> float:
+        """For how long its neighbors may bring it nothing. The `lacking` came after its step."""
         peers = self._context.peers
-        elders = filter(None, map(peers.table.get, self.neighbors[:_ELDERS]))
+        elders = filter(None, map(peers.table.get, {*self.neighbors[:_ELDERS]} - {*lacking}))
         has_way = any(peers.reachable(each) and each.state.index >= 0 for each in elders)
         return _STARVED_S if has_way else _ORPHANED_S
 
