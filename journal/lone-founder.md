@@ -1,5 +1,7 @@
 # A lone founder's link is shared by all its joiners
 
+[Turns](one-wave.md) have since ended the two waves, and replaced the rule by which a learner asks its own region first.
+
 ## The problem
 
 [Two starts on separate machines](where-the-time-goes.md) were far from their limits. With syncs of 36 MB, fifteen joined a founder in 120 s, where their own links allow 50.

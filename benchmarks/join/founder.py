@@ -5,6 +5,7 @@
 It is a fleet's start in small: the state has 100 parts, each step rewrites one, and the updates
 take a fifth of the median link. The *limit* is the packed state at that link's rate. *Imports* are
 the bytes of state that the joiners took from the founder, over the state's size.
+Each joiner needs about a core, so give a small machine fewer `--joiners`, and at least 18.
 """
 
 from __future__ import annotations
@@ -69,7 +70,7 @@ def limit_s(options: argparse.Namespace) -> float:
 
 
 def print_timeline(histories: list, start_s: float, end_s: float, size_bytes: int) -> None:
-    print("     s  imports  pulling  members  held by a tenth; half; nine tenths  wasted  lag")
+    print("     s  imports  pulling  members  held by a tenth; half; nine tenths  wasted")
     for moment in range(1, _MOMENTS + 1):
         at_s = start_s + (end_s - start_s) * moment / _MOMENTS
         latest = [
@@ -80,11 +81,10 @@ def print_timeline(histories: list, start_s: float, end_s: float, size_bytes: in
         imports = sum(each.bytes_by_source.get(_FOUNDER, 0) for each in latest) / size_bytes
         members = sum(each.time_of(Joined) <= at_s for each in histories)
         wasted = sum(each.wasted_bytes for each in latest) / size_bytes / len(histories)
-        steps = [each.step for each in latest if each.verified_bytes < size_bytes] or [0]
         print(
             f"{at_s - start_s:6.1f} {imports:8.2f} {len(latest) - members:8} {members:8}  "
             + "; ".join(f"{quantile(held, share):.2f}" for share in (0.1, 0.5, 0.9))
-            + f"{wasted:26.2f} {max(steps) - quantile(steps, 0.5):4}"
+            + f"{wasted:26.2f}"
         )
 
 
@@ -98,8 +98,8 @@ def main() -> None:
     )
     add = parser.add_argument
     add("--joiners", type=int, default=134)
-    add("--state-mb", type=float, default=150)
-    add("--mbps", type=float, default=64, help="the median link")
+    add("--state-mb", type=float, default=200)
+    add("--mbps", type=float, default=160, help="the median link")
     add("--spread", type=float, default=0.3, help="the links' standard deviation, over the median")
     add("--founder", type=float, default=1.7, help="its link, over the median")
     add("--rtt-ms", type=float, default=80, help="between the farthest regions")
@@ -126,6 +126,12 @@ def main() -> None:
     print(
         f"members: first {min(times_s):.1f} s, half {half_s:.1f}, 90% {most_s:.1f}, last "
         f"{last_s:.1f}; limit {limit_s(options):.1f}; 90% at {most_s / limit_s(options):.2f} times"
+    )
+    links = [each["nic_gbps"] * 1000 / options.mbps for each in story["hosts"][1:]]
+    allowed_s = [limit_s(options) / (each - _UPDATES_SHARE) for each in links]
+    print(
+        f"their own links allow, beside the updates: half {quantile(allowed_s, 0.5):.1f} s, "
+        f"90% {quantile(allowed_s, 0.9):.1f}"
     )
     longest_ms = max(b.at_ms - a.at_ms for a, b in itertools.pairwise(report.steps))
     cores = (used_s[max(used_s)] - used_s[min(used_s)]) / (max(used_s) - min(used_s))

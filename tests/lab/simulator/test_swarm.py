@@ -273,3 +273,11 @@ def test_each_byte_crosses_about_once_into_a_large_crowd_that_is_short_of_cores(
         world.timeline.run(0.1)
     refill.finish()
     assert refill.crossings < 1.2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_promise_holds_while_half_of_a_crowd_that_takes_turns_goes_wrong(monkeypatch, seed):
+    monkeypatch.setattr("swarmfill.transfer.wire.CROWDS_PEERS", 2)
+    monkeypatch.setattr("swarmfill.transfer.serve.turns._PEERS_TURNS", 1)
+    monkeypatch.setattr("swarmfill.group.catchup.sharing._STAR_PEERS", 2)
+    story.play(seed, swarm=True)

@@ -1,4 +1,4 @@
-"""In a lone founder's crowd, the founder and each joiner send to only a few at a time. Pure.
+"""A lone founder, and each joiner of a large swarm, sends to only a few at a time. Pure.
 
 A part group is passed on only when it is whole. Sent to all who want it at once, it would be whole
 nowhere for long, and would overflow the sender's link. See journal/one-wave.md.
