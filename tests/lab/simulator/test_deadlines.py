@@ -11,7 +11,7 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits, stops
 from swarmfill.group.events import Handover, Stage
-from swarmfill.group.leader import deadlines, detours, judge, remedies, routes
+from swarmfill.group.leader import deadlines, detours, judge, latecomers, remedies, routes
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.handover import Closing
@@ -82,11 +82,13 @@ def test_it_does_not_matter_who_is_behind_nat(hidden, fault):
         costs_only_its_own_work(world, fault, 20)
 
 
-def stops_and_goes(per_region, sync_bytes, at_s):
+def stops_and_goes(per_region, sync_bytes, at_s, most_lag=18):
     with run("abcd" * per_region, sync_bytes, overlap=33) as world:
         world.timeline.run(at_s)
-        sound = world.workers.keys() - costs_only_its_own_work(world, "stop-and-go", 12)
-        assert max(lag for name in sound for _, lag in world.workers[name].lags) < 18
+        hit = costs_only_its_own_work(world, "stop-and-go", 12)
+        sound = world.workers.keys() - hit
+        assert max(lag for name in sound for _, lag in world.workers[name].lags) < most_lag
+        assert view(world).slow_links.keys() == hit
 
 
 def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
@@ -127,8 +129,8 @@ def test_a_black_hole_into_a_region_costs_only_its_own_work():
 def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken_routes(
     monkeypatch,
 ):
-    def story():
-        with run("abc" * 8, overlap=33) as world:
+    def story(seed=4):
+        with run("abc" * 8, overlap=33, seed=seed) as world:
             hosts, slow = world.network.hosts, {f"w{n}" for n in range(18, 24)}
             pairs = itertools.permutations(world.workers, 2)
             far = ((a, b) for a, b in pairs if hosts[a].region != hosts[b].region)
@@ -139,6 +141,7 @@ def test_owners_whose_far_streams_stall_in_every_region_are_not_taken_for_broken
             assert len(counted) > 10 and all(names >= hosts.keys() - slow for names in counted)
             assert not view(world).apart
 
+    story(0)
     monkeypatch.setattr(routes.Routes, "_is_everywhere", lambda *_: False)  # A second guard.
     assert_needs_its_rule(story, routes, "fewest_ends", lambda edges: len([*edges]))
 
@@ -328,9 +331,10 @@ def test_a_rest_does_not_outlast_the_drain_of_a_handover(monkeypatch):
     """A drain waits 5 s for a member that misses the sums."""
     ask = Closing.ask  # These trainers would have nothing to drain.
     monkeypatch.setattr(Closing, "ask", lambda *a: a[1].stage is Stage.DRAINING and ask(*a))
+    monkeypatch.setattr(latecomers, "_OVERLAPPED_REST_S", 60.0)  # As after four failed trials.
     with run("abc" * 2, overlap=33) as world:
         (name,) = fault_table.stop_and_go(world)
-        world.timeline.run(20)  # It would now rest for over ten seconds after its last stop.
+        world.timeline.run(20)  # It now stays starved for ten seconds after its last stop.
         assert name in view(world).resting
         world.pause = lambda *_: None
         world.timeline.run(2)

@@ -61,8 +61,9 @@ def test_the_regions_that_a_relay_needs_keep_an_owner():
             (region,) = view(world).relays
             office = world.workers[view(world).proposer].node.replica.office
             office._remedies._owners.unseat(world.workers.keys() - {*view(world).trees[region]})
-            world.timeline.run(10)  # The open slots keep their owners.
-            assert counted(world) == world.workers.keys()
+            for _ in range(2):  # At first the open slots keep their owners.
+                world.timeline.run(5)
+                assert counted(world) == world.workers.keys()
 
     assert_needs_its_rule(story, Owners, "keep_one", lambda *_: None)
 

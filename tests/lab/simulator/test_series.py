@@ -123,7 +123,9 @@ def test_a_newcomer_that_offers_too_early_counts_exactly(no_new_owners, monkeypa
         assert len(series_until_it_counts(world, "w9")) == 2
 
 
-def test_a_thin_uplink_holds_no_sum_back():
+def test_a_thin_uplink_holds_no_sum_back(monkeypatch):
+    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
+
     def story():
         hosts = [Host(f"w{n}", "abc"[n % 3], gbps=6) for n in range(9)]
         with streaming(hosts, 36_000_000, 33, 0) as world:

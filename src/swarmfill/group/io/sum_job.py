@@ -60,6 +60,8 @@ class SumJob:
         layout, (inbound, offset) = self._wiring.layout(self.slot), self._wiring.inbound[sender]
         if former := self.sinks.pop(sender, None):
             former.seal()
+        if sender not in layout.due_from:  # It numbers only the sinks that it ships to.
+            return
         due = self._due_from.get(sender, ())
         spans = [(self._totals, 0, 0)] * len(layout.shared[sender])
         for stripe in due:

@@ -67,6 +67,8 @@ class Wiring:
         """For a plan of the series. Receivers may have come and gone, and a deal been added."""
         staying = {n for n, member in exchange.peers.items() if self.peers.get(n) == member}
         self.outbound = {n: each for n, each in self.outbound.items() if n in staying}
+        for name in self.inbound.keys() - staying:  # If it comes back, it has another offset.
+            self.inbound.pop(name).streams.rest()
         self._exchange, self.peers = exchange, exchange.peers
         self._layouts = [
             next((each for each in self._layouts if each.duties == duties), None)

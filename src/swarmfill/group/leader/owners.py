@@ -15,8 +15,9 @@ _UNFIT_S, _UNFIT_SUMS, _MOST_DOUBLINGS = 30.0, 16, 3
 """A member owns no stripe for both, since sums may be further apart than that time. If trainers
 wait for the sums, the time doubles each time, since the member then gets its stripes back."""
 
-_MOST_UNFIT = 1 / 5
-"""Of a region. Each leaves more to the other owners, which would then be late in turn."""
+_MOST_UNFIT, _MOST_UNFIT_OVERLAPPED = 1 / 5, 1 / 2
+"""Of a region. Each leaves more to the other owners, which would then be late in turn. If the sums
+are hidden, that costs only lag, and an owner that comes back too soon voids all open slots."""
 
 _RELUCTANCE, _RELUCTANT_S = 1.5, 30.0
 """Each plan that unseats somebody makes the leader so much slower to do it again, for so long."""
@@ -84,9 +85,10 @@ class Owners:
         self._sums, self._cold_sums = self._sums + 1, max(self._cold_sums - 1, 0)
         self._summed_at = now = self._context.clock.now
         ended = [name for name, (at, n) in self.unfit.items() if at <= now and n <= self._sums]
+        most = _MOST_UNFIT_OVERLAPPED if self._context.is_overlapped else _MOST_UNFIT
         for names in self._context.view.trees.values() if self.unfit else ():
             unfit = sorted(filter(self.unfit.__contains__, names), key=self.unfit.__getitem__)
-            ended += unfit[: -max(int(_MOST_UNFIT * len(names)), stripes.FEW // 2)]
+            ended += unfit[: -max(int(most * len(names)), stripes.FEW // 2)]
         for name in ended:
             self.unfit.pop(name, None)
         for name in self._bans.keys() - self._context.view.members.keys():
