@@ -1,17 +1,18 @@
-# Without a sampler, a worker that left in order took its unsent steps with it
+# Without a sampler, a worker that leaves in order takes its unsent steps with it
 
-Subject: Training. Rank 1. Fixed.
+Subject: Training. Rank 1. Open.
 
 **Found by** a reading of the project's own record, by a model.
 
-**How it showed.** A worker took three steps that `commit` called used, and left while another trained on. Nearly all parts never got them, under either DiLoCo.
+**How it shows.** A worker takes three steps that `commit` calls used, and leaves while another trains on. Nearly all parts never get them, under either DiLoCo. That is at most about a round of one worker's training.
 
-**Cause.** A leaver waited only for the syncs that were due.
+**Cause.** A leaver waits only for the syncs that are due.
 
-**Fix.** It stays, and offers each part when the others reach that part's sync. A part whose offer misses gets a second turn. It never brings a sync about itself, and goes as soon as no other trainer is at work.
-So workers that stop at one step end with the same weights as before, and with those of a checkpoint that they saved at that step. A drain, in which leavers go on by themselves, would have changed both.
+**What was tried.** At 56a9931e the leaver stayed, and offered each part when the others reached that part's sync. That was undone, since it [trained the wrong model in two ways](leaver-sends-what-it-has-not-trained.md), which is worse.
+It also left out leavers that have had a SIGTERM or an exception, have several ranks, or are the last at work.
 
-**Cost.** In a run without a sampler, `close` takes about a round of the others' training, and at most two. It takes up to a second more if all stop together, and about 3 s beside an idle trainer. Each commit adds up the parameters' version counters.
-[Some leavers cannot stay](some-leavers-keep-their-steps.md).
+**What a fix needs.** The fact that the model still holds what the last `commit` left. That takes a copy or a hash of the model at each commit, or a call in which the program says that it has finished.
 
-**Tests.** `tests/torch/schemes/test_parting.py`.
+**What helps.** A `Sampler` deals those batches again.
+
+**Test.** `tests/known/test_unsent_work.py::test_a_leavers_steps_reach_every_part`.

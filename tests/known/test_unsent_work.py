@@ -5,6 +5,7 @@ import pytest
 from tests.outer.lockstep import Lockstep
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
+from tests.torch.schemes.test_parting import leavers_row
 from tests.torch.schemes.unsent import ROUND, build, step
 
 
@@ -26,16 +27,10 @@ def test_the_steps_of_a_worker_that_is_away_for_a_whole_drain_reach_the_next_run
     assert not trained & ~group.in_every_weight()
 
 
-@known("some-leavers-keep-their-steps.md")
-def test_a_leavers_steps_count_although_the_others_pause_for_longer_than_it_waits(configs):
-    (stayer, founder), (leaver, replica) = build("streaming"), build("streaming")
-    with founder.found(configs[0]) as first:
-        step(stayer, 0, first)
-        with replica.join(configs[1]) as second:
-            step(leaver, 1, second)
-        for _ in range(2 * ROUND):
-            step(stayer, 0, first)
-    assert founder.synced()["weight"][:, 1].min() > 0.1
+@known("leaver-keeps-its-steps.md")
+@pytest.mark.parametrize("scheme", ["diloco", "streaming"])
+def test_a_leavers_steps_reach_every_part(configs, scheme):
+    assert leavers_row(configs, scheme, lambda _: None).min() > 0.1
 
 
 @known("repair-drops-some-unsent-work.md")

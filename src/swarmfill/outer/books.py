@@ -203,21 +203,6 @@ class Books(Generic[T]):
             self.finished, self.step = True, self._outer.trained_to
         return news
 
-    def send_parting(self) -> bool:
-        """A turn of a trainer that has stopped for good. Says whether it still has work to send.
-
-        The model stays as it is until others have brought a sync about that was not yet due.
-        """
-        with self._link.outbox() as outbox:
-            has_gone_on = outbox.news.syncs > self._schedule.syncs_by(self.position)
-        if has_gone_on:
-            self.merge()
-        with self._link.outbox() as outbox:
-            outbox.tell(outbox.header._replace(pending=self.has_unsent), True, self.unsent)
-        self._stage()
-        with self._link.outbox() as outbox:
-            return self.has_unsent or bool(outbox.staged or outbox.news.unsent)
-
     def is_drained(self, now: float, size: int) -> bool:
         """Whether a group of that size, in a handover, has all that anybody has trained.
 

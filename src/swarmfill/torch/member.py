@@ -182,9 +182,6 @@ class Training(ABC):
         """A step of the group that trains on nothing, and is none of the program's."""
         self.discard(core)
 
-    def send_unsent(self, core: api.Worker) -> None:  # noqa: B027
-        """Before an orderly leave, sends the steps that nobody else has or could train again."""
-
     def save(self, core: api.Worker, path: Path | str) -> Path | str:
         return core.save(path)
 
@@ -484,8 +481,6 @@ class Worker:
                 self._say_last_word(batch, stack)
             elif not (closed or isinstance(error, Exception | KeyboardInterrupt)):
                 self._pass_on_edit()
-                if not (self._gave_up or self._is_editing):
-                    self._training.send_unsent(self.core)
 
     def _pass_on_edit(self) -> None:
         """It stays until another worker has its edit, which only an audit can show."""

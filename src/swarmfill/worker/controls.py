@@ -138,12 +138,6 @@ class Controls:
         return self.is_overdue(waiting_since) and bool(self._engine.life.stalled)
 
     @property
-    def must_not_linger(self) -> bool:
-        """Whether a leaver that stays may be killed with its vote, or waits for a stalled run."""
-        notice = self._engine.notice
-        return notice.count > notice.survived or bool(self._engine.life.stalled)
-
-    @property
     def is_noticed(self) -> bool:
         """Whether a notice has come, and no save has followed."""
         return self._engine.notice.is_unanswered

@@ -60,7 +60,7 @@ def test_a_host_with_no_room_for_a_pause_is_refused_before_any_training(
 def test_the_totals_that_are_summed_ahead_need_room_too(configs, monkeypatch):
     model = torch.nn.Linear(4096, 4096, bias=False)
     replica = StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), parts=10)
-    needed_bytes = 2 * 2 * 4096**2 + (5 + 11) * replica.update_bytes()  # A step has one sync.
+    needed_bytes = 2 * 2 * 4096**2 + (5 + 6) * replica.update_bytes()  # A step has one sync.
     monkeypatch.setattr("swarmfill.headroom.free_memory_bytes", lambda: needed_bytes - 1)
     with pytest.raises(swarmfill.ConfigError, match=f"{needed_bytes:,} bytes"):
         replica.found(configs[0])

@@ -231,17 +231,6 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         commit = self._finish_step(thread, used=False, draining=True)
         return commit, is_in_time and not self._is_work_unsent
 
-    def _send_unsent(self, thread: PlainSyncThread) -> None:
-        """Work that has missed its round gets the next."""
-        for _ in range(2):
-            if not (self._weight and thread.part_with(self._last_offer) and self._missed):
-                return
-            self._next_round(thread)
-
-    def _last_offer(self) -> Offer:
-        self._put_back_kept()
-        return self._offer()._replace(taken=self._taken)
-
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()

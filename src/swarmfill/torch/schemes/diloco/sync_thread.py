@@ -17,13 +17,7 @@ from swarmfill.outer import notes
 from swarmfill.outer.excuses import Excuse
 from swarmfill.outer.screening import Memory, Offered, Screening
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.schemes.diloco.roll_call import (
-    Answer,
-    Timetable,
-    idle_others,
-    length,
-    pace_setters,
-)
+from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable, idle_others, length
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.worker import api
 
@@ -156,19 +150,6 @@ class PlainSyncThread(SyncThread):
         with self._changed:
             self._resume()
 
-    def part_with(self, offer: Callable[[], Offer]) -> bool:
-        """Waits for the round's end, and offers if it is in time. False if nobody trains on."""
-        with self._changed:
-            if in_time := not self.over:
-                self._offer = Offer()  # The next is written over it.
-        made = offer() if in_time else None
-        with self._changed:
-            if made and not self.over:
-                self._offer = made
-            self._timetable.stepped(time.monotonic(), timed=False)
-            self._resting = self._stopped = True
-            return self._part_until(lambda: self._end)
-
     def _goes_on(self) -> bool:
         return not self._sent and self._timetable.fits(time.monotonic(), self._left)
 
@@ -185,7 +166,6 @@ class PlainSyncThread(SyncThread):
         """Comes at the end of a roll call's `apply`. See `Lender.is_needed`."""
         idle = idle_others(answers, self._core.name)
         with self._changed:
-            self._hear_of(pace_setters(answers))
             self._is_needed = bool(idle) and is_needed(self._core.name, idle)
             before, self._round = self._round, self._standing()
             self._timetable.heard(time.monotonic(), answers, self._core.name, self._round.closing)
@@ -241,8 +221,6 @@ class PlainSyncThread(SyncThread):
 
     def _send_at(self, now: float) -> float:
         timetable = self._timetable
-        if self._is_parting and self._stopped:
-            return now  # Those that train set the pace of the roll calls.
         if self._leaving:
             return math.inf
         if not self._core.ranked or self._sent or (self._waiting and self._round.lease == Lease()):
@@ -260,8 +238,6 @@ class PlainSyncThread(SyncThread):
         with self._changed:
             now, batch = time.monotonic(), self._in_hand()
             answer = self._timetable.answer(now, self._left, quarantine.patience_s(batch))
-            if self._is_parting:
-                answer = Answer()  # It never finishes the round, and so does not close it.
             if self._core.controls.handover and not (self._stopped or self._end or answer.hung):
                 answer = answer._replace(
                     starting=True

@@ -26,8 +26,6 @@ from swarmfill.worker import api, notice
 
 log = logging.getLogger(__name__)
 
-FLUSH_S = 30.0
-"""How long a worker that leaves waits for a step of the group."""
 HUNG_S = 600.0
 """After so long in one step, and a whole round missed, a trainer gives up its place."""
 _PARALLEL_ELEMENTS = 1 << 17
@@ -62,11 +60,6 @@ class SyncThread(ABC):
         """The trainer has left `resting` in the middle of a repair."""
         self._gave_up = False
         """Its last wait ended on a notice, so the worker leaves without another."""
-        self._is_parting = False
-        """The trainer has stopped for good, and its offers go with the syncs that others reach."""
-        self._has_company = True
-        """Another trainer was at work in the group's last step, or has not been heard since."""
-        self._heard_at = 0.0
         self._failure: BaseException | None = None
         self._last_note = b""
         self._devices: Collection[devices.Device] = ()
@@ -98,36 +91,6 @@ class SyncThread(ABC):
                 self._changed.notify_all()
             self._core.interrupt()
             self._thread.join()
-
-    def part(self, send: Callable[[], object]) -> None:
-        """Runs `send` if the group may yet take an offer. No reload begins from now on."""
-        if not self._owner.is_here:
-            return
-        with self._changed:
-            self._leaving = self._has_company = True
-            self._heard_at = time.monotonic()
-            self._changed.notify_all()
-            if self.share[1] == 1 or not self._may_stay():
-                return
-        try:
-            send()
-        except BaseException as error:
-            if error is not self._failure:
-                raise
-            self._raised = False  # As from any other failure during a leave.
-
-    def _part_until(self, is_over: Callable[[], object]) -> bool:
-        """Waits, with the lock, for as long as others train on. Returns `is_over()`."""
-        self._is_parting = True
-        self._changed.notify_all()
-        while not is_over() and self._may_stay():
-            self._changed.wait(notice.LOOK_EVERY_S)
-        return bool(is_over()) and self._may_stay()
-
-    def _may_stay(self) -> bool:
-        is_heard = time.monotonic() < self._heard_at + FLUSH_S
-        is_ending = self._failure or self._reloading or self._core.controls.must_not_linger
-        return self._has_company and is_heard and not is_ending
 
     def say_last(self, note: bytes) -> None:
         """Has the thread commit this note and end, once the syncs that are due have been made."""
@@ -223,11 +186,6 @@ class SyncThread(ABC):
             if self._leaving:
                 raise WorkerClosed("This worker has left the group.")
             self._forget()
-
-    def _hear_of(self, at_work: Collection[str]) -> None:
-        """Notes, with the lock, whose trainers were at work in a step of the group."""
-        self._has_company = any(name != self._core.name for name in at_work)
-        self._heard_at = time.monotonic()
 
     def _after_revert(self) -> None:
         with self._changed:

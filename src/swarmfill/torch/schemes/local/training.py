@@ -160,8 +160,6 @@ class LocalTraining(Scheme, Generic[S]):
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
         self._leftover: stages.Leftover | None = None
-        self._writes: int | None = None
-        """`_count_writes` after the last commit, if this worker may have to `send_unsent`."""
 
     def _take_model(self) -> None:
         """A founder's weights become the group's. After an earlier worker in this process:
@@ -398,25 +396,7 @@ class LocalTraining(Scheme, Generic[S]):
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)
-        commit = self._commit(core, None if loss is None else as_number(loss), as_number(weight))
-        self._writes = None if self.sampler or self.team else self._count_writes()
-        return commit
-
-    def send_unsent(self, core: api.Worker) -> None:
-        """It brings no sync about, so workers that stop at one step still end with one model.
-
-        What the program has loaded into the model since its last commit is no training. Several
-        ranks leave without meeting, so rank 0 cannot read their rows.
-        """
-        thread, writes, self._writes = self._sync_thread, self._writes, None
-        if thread and writes == self._count_writes():
-            thread.part(lambda: self._send_unsent(thread))
-
-    def _count_writes(self) -> int:
-        return sum(each._version for each in self._inner.params.values())
-
-    @abstractmethod
-    def _send_unsent(self, thread: S) -> None: ...
+        return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
 
     def drain(self, core: api.Worker) -> Commit | None:
         """Sits out until the handover ends, since its last record needs this worker's root too."""

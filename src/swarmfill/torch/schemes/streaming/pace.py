@@ -138,10 +138,6 @@ class SyncPace(Stopwatch):
             return max(self._ready_at, began + step_s + (GRACE_S if self.step_s else self._slack_s))
         return self._ready_at
 
-    @property
-    def ready_at(self) -> float:
-        return self._ready_at
-
     def syncs_ahead(self, now: float, steps_left: int) -> int:
         """How many syncs, from the coming one, may be sent during a step that begins `now`."""
         if not self.period_s or self._keeps_up(now, steps_left):

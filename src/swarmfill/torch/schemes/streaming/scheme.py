@@ -447,13 +447,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         commit = self._finish_step(thread, Header(draining=True), False, resting=True)
         return commit, self._books.is_drained(time.monotonic(), self._core.size)
 
-    def _send_unsent(self, thread: StreamingSyncThread) -> None:
-        """Each part gets a second turn, in case its offer misses the first."""
-        last = self._synced.syncs + 2 * self._schedule.parts
-        while (syncs := self._synced.syncs) < last and self._books.send_parting():
-            if not thread.part_through(syncs):
-                return
-
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()

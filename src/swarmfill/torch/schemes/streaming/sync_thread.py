@@ -25,13 +25,15 @@ from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.unsent import Unsent
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
-from swarmfill.torch.schemes.local.sync_thread import FLUSH_S, SyncThread
+from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.streaming.depositor import Depositor
 from swarmfill.torch.schemes.streaming.pace import SyncPace
 from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.updates import gradients, quantized
 from swarmfill.worker import api
 
+FLUSH_S = 30.0
+"""How long a worker that leaves waits for each sync that is due."""
 _MAX_AHEAD = 16
 """Each copy that is made ahead of its sync takes a part's memory, in float32."""
 
@@ -96,8 +98,6 @@ class StreamingSyncThread(SyncThread):
         """
         with self._changed:
             schedule, pace, coming = self._schedule, self._pace, self._box.news.syncs
-            if self._leaving:
-                return self._box.open_syncs(collected, coming + max(_MAX_AHEAD, 2 * pace.syncs))
             if (uplink := self._consignor.uplink).is_thin:
                 allowed, now = self._box.open_syncs(collected), time.monotonic()
                 return uplink.choose(allowed, lambda part: work[part].steps, step, pace.step_s, now)
@@ -134,12 +134,6 @@ class StreamingSyncThread(SyncThread):
             self._box.resume(step)
             self._pace.resumed(time.monotonic())
             self._changed.notify_all()
-
-    def part_through(self, syncs: int) -> bool:
-        """Waits until the group is past so many syncs. False if nobody trains on."""
-        with self._changed:
-            self._pace.stepped(time.monotonic(), timed=False)
-            return self._part_until(lambda: self._box.news.syncs > syncs)
 
     def _flush(self) -> None:
         """Waits for the syncs that are due, so that workers who stop together agree."""
@@ -180,7 +174,6 @@ class StreamingSyncThread(SyncThread):
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
             self._has_synced = bool(outcome.contributors)
-            self._hear_of([name for name, header in outcome.headers.items() if not header.hung])
             others = (sync for sync in outcome.syncs if self._core.name not in sync.counted)
             self._missed += (sync.number for sync in others if sync.counted)
             if put_off and (put_off.held or put_off.cleared or put_off.clipped or put_off.deferred):
@@ -201,7 +194,7 @@ class StreamingSyncThread(SyncThread):
         if self._leaving or self._box.is_late(self._box.position):
             syncs = 1  # The trainer will reach no further one.
         if (left := self._steps_left(syncs)) > 0 and self._leaving:
-            return self._pace.ready_at if self._is_parting else math.inf
+            return math.inf
         if left <= 0 or not self._core.ranked or (self._waiting and self._box.lacks_lease):
             return now
         return self._pace.send_at(now, left, self._box.news.syncs + syncs - 1 in self._box.staged)
@@ -221,7 +214,6 @@ class StreamingSyncThread(SyncThread):
         with self._changed:
             now, resting = time.monotonic(), box.resting
             hung = pace.hangs(now) and pace.busy_s(now) > quarantine.patience_s(box.batch)
-            hung |= self._is_parting  # It sends what it has, and nobody waits for more.
             sends = pace.near and self._core.ranked
             header, copies = box.draft(pace.syncs, sends, hung)
             header, works = self._timed(header, now), not hung or pace.warms_up(now)
