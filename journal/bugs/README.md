@@ -81,7 +81,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
 | 3 | [A crowd that came during a large step stopped the run for good](crowd-swamps-the-voters.md) | Fixed |
 | 3 | [A cut left a region out for as long as it lasted, if the voter that reached everybody was slow](slow-mediator-leaves-a-region-out.md) | Fixed |
-| 3 | [A cut stops the steps if the only link to both sides is too narrow for the updates](cut-beside-a-narrow-voter-stops-the-run.md) | Open |
+| 3 | [A cut stops the steps if the only link to both sides is too narrow for the updates](cut-beside-a-narrow-voter-stops-the-run.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
 | 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
@@ -109,6 +109,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A standby whose trainer hung kept the next one from being promoted](hung-standby-blocks-promotions.md) | Fixed |
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
 | 3 | [A step waited for as long as some uplinks crawled, and a stalled sum for its last copy](waits-without-a-deadline.md) | Fixed |
+| 3 | [A step waited without a deadline for a named member that could not get the last total](step-awaits-a-trailing-member-for-good.md) | Fixed |
 | 3 | [A stream that led back to its own end counted as open](stream-reaches-its-own-end.md) | Fixed |
 | 3 | [A stream that only its sender saw end slows every step](half-open-stream-slows-every-step.md) | Fixed |
 | 3 | [A sum hung for two minutes after a leader with a thin uplink had handed over](sum-hangs-after-a-thin-leader-hands-over.md) | Fixed |
@@ -129,7 +130,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
-| 3 | [One slow route drives a sound region out, although a third region reaches both](slow-route-drives-a-region-out.md) | Open |
+| 3 | [One slow route drives a sound region out, although a third region reaches both](slow-route-drives-a-region-out.md) | Fixed |
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
 | 3 | [Short stops that wander over the machines cut the syncs' pace to a third](starved-members-set-the-pace.md) | Open |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
@@ -167,12 +168,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [A pause broke a stream that was connecting](pause-breaks-a-connecting-stream.md) | Fixed |
 | 4 | [A refused twin's second start ended the sound worker](restarted-twin-ends-the-incumbent.md) | Fixed |
-| 4 | [A region that stops receiving can outlast a short overlap](deaf-region-is-found-in-waves.md) | Open |
+| 4 | [A region that stops receiving can outlast a short overlap](deaf-region-is-found-in-waves.md) | Fixed |
 | 4 | [A request for a handover flooded a group that had no majority](pending-handover-floods-a-stopped-group.md) | Fixed |
 | 4 | [A sound member can rest for up to 20 s beside a joiner whose streams fail](member-rests-beside-a-failing-joiner.md) | Open |
 | 4 | [A sound member rested because it could not dial an owner behind another NAT](hidden-owner-keeps-its-stripes.md) | Fixed |
 | 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
-| 4 | [A standby uses a whole core while every other member is dead](standby-redials-the-dead.md) | Open |
+| 4 | [A standby uses a whole core while every other member is dead](standby-redials-the-dead.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
@@ -246,7 +247,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A joiner accepted a copy that the log had already contradicted](right-copy-is-given-up-unchecked.md) | Fixed |
 | 2 | [A joiner could go on without the only trainer's edit](joiner-trains-during-an-edit.md) | Fixed |
 | 2 | [A joiner ignored a stronger run that answered during its pull](joiner-ignores-a-late-run.md) | Fixed |
-| 2 | [A kill before any standby has pulled an edit stops the run](kill-before-an-edits-pull-stops-the-run.md) | Open |
+| 2 | [A kill before any standby had pulled an edit stopped the run](kill-before-an-edits-pull-stops-the-run.md) | Fixed |
 | 2 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
@@ -275,7 +276,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A survivor that came late to a recovery was not compared with the chosen state](late-survivor-is-not-compared.md) | Fixed |
 | 2 | [A swap of a few frozen rows, or of weights on a GPU, could reach a checkpoint](swap-of-some-frozen-rows-is-not-seen.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
-| 2 | [An edit that no commit has followed dies with its trainer, even if it was saved](edit-with-no-step-dies-with-its-trainer.md) | Open |
+| 2 | [An edit that no commit had followed died with its trainer, even if it was saved](edit-with-no-step-dies-with-its-trainer.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
 | 2 | [In about one simulated run in 12,000, flipped bits and other faults defeated the audit](fresh-seeds-fail.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
@@ -293,7 +294,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Two misbuilt newcomers outvoted the only sound member](misbuilt-newcomers-outvote-on-one-part.md) | Fixed |
 | 2 | [Under `Replica` and plain DiLoCo, a flip in one rank's frozen rows was never found](ranks-frozen-rows-were-never-checked.md) | Fixed |
-| 2 | [Under plain DiLoCo, an edit of over ten minutes ties with a waiting joiner](very-long-edit-ties-with-a-joiner.md) | Open |
+| 2 | [Under plain DiLoCo, an edit of over ten minutes tied with a waiting joiner](very-long-edit-ties-with-a-joiner.md) | Fixed |
 | 2 | [Under streaming, a flip in frozen weights reaches offers until it is found](frozen-flip-reaches-offers.md) | Fixed |
 | 2 | [Under streaming, a swap of frozen weights that outlasted a sync passed for a change](frozen-swap-outlasts-a-sync.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
@@ -548,7 +549,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Going back lost to a handover if it took long against `founder_wait_s`](slow-going-back-loses-to-the-handover.md) | Fixed |
 | 2 | [Going back to a file with another name did not give up the bad run](kept-file-leaves-the-bad-run-current.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
-| 2 | [Holders that were down restart a handover whose run has gone on and saved elsewhere](holder-that-saw-no-later-run-votes.md) | Open |
+| 2 | [Holders that were down restarted a handover whose run had gone on and saved elsewhere](holder-that-saw-no-later-run-votes.md) | Fixed |
 | 2 | [NaN replaced a damaged checkpoint](nan-takes-over-from-a-damaged-checkpoint.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
 | 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
@@ -609,12 +610,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A closed job waited for a person if only a holder had its newest state](closed-job-ignores-its-holders-copy.md) | Fixed |
 | 3 | [A damaged checkpoint was chosen at every start](damaged-checkpoint-loops-a-closed-job.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
-| 3 | [A fleet waits for a person if its founder is killed with the holders' votes](killed-founder-keeps-the-holders-votes.md) | Open |
+| 3 | [A fleet waits for a person if its founder's machine dies with the holders' votes](killed-founder-keeps-the-holders-votes.md) | Open |
 | 3 | [A forced worker in a closed job spun in silence beside another run](forced-worker-spins-beside-another-run.md) | Fixed |
 | 3 | [A foreign object with a hash in its name blocks a restore from a bucket](foreign-object-blocks-a-restore.md) | Fixed |
 | 3 | [A fork on another thread hung a save to a bucket](fork-hangs-a-save-to-a-bucket.md) | Fixed |
 | 3 | [A founder that failed at once spent the holders' votes, and the fleet waited for a person](failed-founder-spends-the-holders-votes.md) | Fixed |
-| 3 | [A founder that is preempted before the holders have joined it keeps their votes](preempted-founder-keeps-the-votes.md) | Open |
+| 3 | [A founder that was preempted before the holders had joined it kept their votes](preempted-founder-keeps-the-votes.md) | Fixed |
 | 3 | [A handover passed its check on a volume that could not hold all the copies](handover-overfills-a-shared-volume.md) | Fixed |
 | 3 | [A handover replaced a worker's neighbors for life](handover-forgets-the-neighbors.md) | Fixed |
 | 3 | [A handover that lost its trainers never ended, and could not be cancelled](handover-waits-for-lost-trainers.md) | Fixed |
@@ -640,6 +641,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A trainer that the holders could not dial ignored `founder_wait_s`](undialable-trainer-waits-for-ever.md) | Fixed |
 | 3 | [A waiting machine ignored its renewed certificate](waiter-ignores-its-renewal.md) | Fixed |
 | 3 | [A waiting machine took a refused certificate for silence](refused-certificate-waits-for-ever.md) | Fixed |
+| 3 | [A worker that restarted during a drain was advised to restore a checkpoint](restart-in-a-drain-is-told-to-restore.md) | Fixed |
 | 3 | [A worker that restarted during the drain stayed down](restart-during-handover-is-fatal.md) | Fixed |
 | 3 | [A worker that was slow to leave ended its successor](leaving-worker-ends-its-successor.md) | Fixed |
 | 3 | [After a fine-tune with a closed job's settings, that job must be restored by hand](fine-tune-gives-up-the-main-job.md) | Closed |
@@ -672,6 +674,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A bucket that was moved during an upload did not restore](bucket-moved-during-an-upload.md) | Fixed |
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
 | 4 | [A former run's late saves were never deleted](former-runs-late-saves-stay.md) | Fixed |
+| 4 | [A handover did not name the trainers that were missing at its end](handover-names-no-missing-trainer.md) | Fixed |
 | 4 | [A handover's check of room misses different `handover_folder`s on one volume](unlike-folders-share-a-volume.md) | Open |
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A killed worker's draft blocked a later handover](killed-handover-leaves-a-draft.md) | Fixed |
@@ -716,8 +719,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A `collate_fn` that dropped `None` hid a partial outage](dropped-nones-hide-a-partial-outage.md) | Fixed |
 | 1 | [A bit that flipped during a join or a repair reached an offer](flip-during-a-load-reaches-an-offer.md) | Fixed |
 | 1 | [A broken worker got its lab's sound data skipped](broken-worker-gets-its-labs-data-skipped.md) | Fixed |
-| 1 | [A crowd that joined during a spike reaches past `skip_samples`](crowd-of-joiners-reaches-past-a-skip.md) | Open |
-| 1 | [A fatal sample can end both of a pair before either has a rescue file](pair-is-lent-one-sample-twice.md) | Open |
+| 1 | [A crowd that joined during a spike reaches past `skip_samples`](crowd-of-joiners-reaches-past-a-skip.md) | Fixed |
+| 1 | [A fatal sample can end both of a pair before either has a rescue file](pair-is-lent-one-sample-twice.md) | Fixed |
 | 1 | [A faulty worker's first offers passed after a join or a handover](first-wild-offer-passes-after-a-handover.md) | Fixed |
 | 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
 | 1 | [A held batch excused a spike on the worker that checked it](held-batch-excuses-another-spike.md) | Fixed |
@@ -726,6 +729,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A joiner that changed runs trained at the old learning rate](joiner-skips-its-check-in-the-next-run.md) | Fixed |
 | 1 | [A joiner wound a list of schedulers one after the other](scheduler-list-wound-apart.md) | Fixed |
 | 1 | [A learning rate that was a tensor went below zero](tensor-rate-goes-negative.md) | Fixed |
+| 1 | [A leaver without a sampler sent weights that it had loaded, or a sync a second time](leaver-sends-what-it-has-not-trained.md) | Fixed |
 | 1 | [A lone worker's standby died on the same sample as soon as it was recovered](fatal-sample-takes-the-standby.md) | Fixed |
 | 1 | [A loss or a weight from numpy ended every DiLoCo worker](numpy-loss-ends-the-run.md) | Fixed |
 | 1 | [A mixture took a data set's whole batch for a list of samples](whole-batches-flattened-in-a-mixture.md) | Fixed |
@@ -779,10 +783,15 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Without a sampler, a handover lost the steps of a worker that was paused in its drain](drain-drops-a-late-workers-steps.md) | Fixed |
+| 1 | [Without a sampler, a lone trainer dropped each large batch with the steps around it](lone-trainer-drops-a-large-batch.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer's wild step reached the synced weights](lone-trainer-without-a-sampler-is-not-screened.md) | Fixed |
+| 1 | [Without a sampler, a repair drops the damaged part's unsent steps, and under plain DiLoCo the round's](repair-drops-some-unsent-work.md) | Open |
 | 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
+| 1 | [Without a sampler, a worker that is away for a whole drain loses its unsent steps](absent-workers-steps-miss-a-handover.md) | Open |
+| 1 | [Without a sampler, a worker that leaves in order takes its unsent steps with it](leaver-keeps-its-steps.md) | Open |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
-| 1 | [Without a sampler, the DiLoCos lose the unsent work of a worker that dies or is found wrong](death-without-a-sampler-loses-work.md) | Closed |
+| 1 | [Without a sampler, the DiLoCos lose the unsent work of a worker that dies or has trained on damaged weights](death-without-a-sampler-loses-work.md) | Closed |
+| 1 | [Without a sampler, the repair of one part dropped the unsent steps of all](repair-drops-all-unsent-work.md) | Fixed |
 | 1 | [Workers that lived for less than a lease made the sampler give up sound batches](short-lives-give-up-sound-batches.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
@@ -993,7 +1002,8 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A source that was opened to other labs waited for its old lab for ever](opened-source-waits-for-its-old-lab.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
-| 3 | [A worker in a loop of its own waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
+| 3 | [A worker in a loop of its own waited for ever beside the others' last checkpoint](own-loop-ignores-the-others-last-save.md) | Fixed |
+| 3 | [A worker that knows of no checkpoint waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
 | 3 | [After an outage, workers wait for bad samples](ended-outage-waits-on-bad-samples.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
@@ -1007,7 +1017,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Many unreadable samples overflowed a streaming worker's note](long-report-overflows-the-note.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
-| 3 | [Owed batches pile up in a run of many epochs](owed-batches-pile-up.md) | Open |
+| 3 | [Owed batches pile up in a run of many epochs](owed-batches-pile-up.md) | Fixed |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Fixed |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Fixed |
@@ -1039,7 +1049,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [After a restore with a new batch size, streaming's last round leaves short batches](last-round-keeps-its-batch-size.md) | Limit |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [Both DiLoCos end behind data-parallel training in a large group](many-replicas-trail-data-parallel.md) | Open |
-| 4 | [Each sync costs the trainer time for every part](each-sync-pays-for-all-parts.md) | Open |
+| 4 | [Each sync cost the trainer time for every part](each-sync-pays-for-all-parts.md) | Fixed |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Fixed |
 | 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
@@ -1103,7 +1113,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
-| 2 | [A closed job forgets a skip if it is lost before its next checkpoint](unsaved-skip-is-forgotten.md) | Open |
+| 2 | [A closed job forgets a skip if it is lost before its next checkpoint](unsaved-skip-is-forgotten.md) | Fixed |
 | 2 | [A closed job skipped a spike's samples again at each restore](automatic-restore-skips-again.md) | Fixed |
 | 2 | [A command that empties a mount point deletes the spare copy too](command-clears-a-mount-point.md) | Closed |
 | 2 | [A count that a loop keeps only in its checkpoints' names does not reach a joiner](own-count-in-a-folders-name.md) | Closed |
@@ -1323,7 +1333,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
-| 4 | [A crowd of over 64 on a lone founder comes in two waves](crowd-on-a-founder-comes-in-waves.md) | Open |
+| 4 | [A crowd of over 64 on a lone founder comes in two waves](crowd-on-a-founder-comes-in-waves.md) | Fixed |
 | 4 | [A crowd of tuned hosts with many cores is slower than one of stock hosts](many-cores-waste-more-of-a-pull.md) | Open |
 | 4 | [A flapping link to the leader kept a dead member in the group](flapping-leaders-keep-a-dead-member.md) | Fixed |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
@@ -1346,6 +1356,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [An observer that pulled was listed as joining, and `revoke` did not know it](views-misreport-an-observer.md) | Fixed |
 | 4 | [Arrays in Fortran order made a join slow](transposed-arrays-slow-a-join.md) | Fixed |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
+| 4 | [Forty joiners behind one link pulled the state across it twice](large-crowd-crosses-its-link-twice.md) | Fixed |
 | 4 | [Joiners were refused because others came too](crowd-is-refused.md) | Fixed |
 | 4 | [Joiners were refused just as their founder came up](founder-comes-as-the-patience-ends.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |

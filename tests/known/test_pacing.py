@@ -1,4 +1,4 @@
-"""Faults whose cost outlasts them, in the simulator. journal/fixed-roles.md is the plan for all."""
+"""What short stops still cost the syncs, in the simulator. See journal/waiting-out-stops.md."""
 
 import itertools
 import random
@@ -9,6 +9,7 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
+from tests.lab.simulator.test_deadlines import stops_and_goes
 
 
 def known(entry):
@@ -42,3 +43,8 @@ def test_short_stops_that_wander_cost_a_tenth_of_the_pace_at_most():
             for name, second in itertools.product(chance.sample(names, 2), range(4)):
                 world.timeline.later(4 * burst + second, world.pause, name, 0.8)
         assert len(syncs_in(world, 32)) >= 0.9 * 32 / 0.4
+
+
+@known("starved-members-set-the-pace.md")
+def test_a_machine_that_stops_and_goes_costs_a_lag_of_under_14_steps():
+    stops_and_goes(2, 36_000_000, 3.2, most_lag=14)

@@ -1,6 +1,7 @@
 """A change of roles voids no open slot. The ledger checks each total against its step's commits."""
 
 import contextlib
+import itertools
 import random
 
 import msgspec
@@ -106,3 +107,26 @@ def test_a_damaged_plan_with_several_deals_is_refused_or_can_be_followed():
             else:
                 attempts.follow(plan, None)
         assert 0 < refused < 1500
+
+
+def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeypatch):
+    placed, plans = Lookahead.placed, {}
+
+    def noting(self, plan):
+        plans.setdefault(plan.round, []).append(plan := placed(self, plan))
+        return plan
+
+    monkeypatch.setattr(Lookahead, "placed", noting)
+    hosts = [Host(f"w{n}", "abc"[n % 3], gbps=10) for n in range(6)]
+    with streaming(hosts, 2_000_000, 33, 0) as world:
+        world.timeline.run(4)
+        for worker in world.workers.values():
+            worker.sidecar.lane.stop(10.0)
+        world.timeline.run(9)
+        world.kill("w4")
+        world.timeline.run(10)
+    last = [each[-1] for each in plans.values() if each[-1].offer_bytes]
+    after = {True: [], False: []}
+    for before, plan in itertools.pairwise(last):
+        after[before.series[0] == before.round].append(len(plan.slots))
+    assert max(after[True]) <= 5 < max(after[False])

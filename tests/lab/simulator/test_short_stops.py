@@ -9,7 +9,7 @@ import pytest
 
 from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
-from swarmfill.group import context
+from swarmfill.group import context, stops
 from swarmfill.group.context import Context
 from swarmfill.group.leader.judge import Judge
 from swarmfill.group.leader.lookahead import Lookahead
@@ -149,3 +149,13 @@ def test_a_worker_with_small_offers_counts_soon_after_its_cut():
         world.timeline.run(12)
         world.heal()
         assert any("w2" in names for names in syncs_in(world, 12))
+
+
+def test_a_machine_that_never_ceases_to_stop_counts_now_and_then():
+    def story():
+        with run("aabb") as world:
+            stop_each_second(world, ["w3"], 64, for_s=0.6)
+            world.timeline.run(50)
+            assert sum("w3" in names for names in syncs_in(world, 14)) > 10
+
+    assert_needs_its_rule(story, stops, "_TURN_S", 1000)
