@@ -51,6 +51,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [A start that is linear in the crowd](linear-start.md). A swarm's size follows the bytes, and a busy member passes newcomers on, so 1,000 real workers are in after 27 s.
 - [A donor grants its streams in the handshake](granted-streams.md). A storm of streams made the pile-up's longest step, which fell from over 2 s to about 1.
 - [A lone founder's link is shared by all its joiners](lone-founder.md). Its joiners share across regions, so it sends each update 1 to 1.7 times in place of about 4. More seats did not mend a start's two waves.
+- [A crowd takes turns](one-wave.md). A founder seats 192, joiners send to a few at a time, and updates go from neighbor to neighbor, so a crowd starts in one wave.
 
 ### Where the time goes
 
@@ -117,7 +118,10 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [An offer travels once, and a late member still receives](offers-travel-once.md). Offers are deposited with their owners as they are made, so a new plan resends only the stripes that have moved.
 - [Sums that run ahead of the log](sums-ahead-of-the-log.md). Each slot has a sum of its own, which belongs to a series of like plans and not to a step, so links no longer idle while a step is decided.
 - [Deals that change seldom, and move only what must move](steady-deals.md). A stripe changes its owner only on need, and slow owners are no longer taken for broken routes.
-- [Each slot keeps its roles](fixed-roles.md). The design of the next pacing, which is not built yet: a change applies only to slots that nobody has begun, and one judge deals them.
+- [Each slot keeps its roles](fixed-roles.md). A change of owners applies only to slots that nobody has begun, so it voids nothing. New tries for single slots were not built.
+- [Short stops are waited out](waiting-out-stops.md). Each worker says whether it keeps stopping, which doubled the pace where stops wander over the machines.
+- [Slow routes](slow-routes.md). A route is judged by what its senders measure, and an avoided one is tried with filler.
+- [The new pacing on separate machines](pacing-on-machines.md). Among 160, the calm pace is unchanged, and a crowd comes in one wave.
 
 ## Wrong and lost states
 
@@ -284,6 +288,8 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [What the fixes since 22d16f27 cost the real job](cost-since-22d16f27.md). The real job is no slower, but a join of 300 MB takes a fifth longer, for a cause that was not traced.
 - [What the fixes since 87b1b0e9 cost a join](cost-since-87b1b0e9.md). Joins and steps are no slower, but the worst small join may cost the group 50 ms more.
 - [The timings of release 0.6.0](last-timings.md). Joins are quicker than at 87b1b0e9, but work counts later after membership, and slow members rest after a start. It lists the targets that were not timed again.
+- [After a large joiner's admission](after-the-admission.md). Its work counts about 0.2 s sooner, but that target and the donor's are still missed.
+- [The cost of parts](cost-of-parts.md). A sync runs no Python for the other parts.
 - [What the fixes since 81ce9419 cost the real job](cost-since-81ce9419.md). Steps are no slower, and a prepared join takes about 45 ms longer after its pull.
 
 ### Tests and source

@@ -93,12 +93,13 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A leader that could not pull kept every audit from deciding](repairing-leader-blocks-every-audit.md) | Fixed |
 | 3 | [A leader that lacked descriptors made each step take 9 s](short-leader-stalls-every-sum.md) | Fixed |
 | 3 | [A long check saw growing memory, and one stall](sidecars-may-grow.md) | Fixed |
+| 3 | [A machine that never ceased to stop never counted again](starved-member-is-never-tried.md) | Fixed |
 | 3 | [A member that was named as slow lost its vote, and two deaths among five then stopped the run](slow-members-cost-two-votes.md) | Fixed |
 | 3 | [A process can hang for good when it frees the sending end of a transfer](freed-outlet-can-hang.md) | Fixed |
 | 3 | [A region behind a cut never asked the slower voter that reached it](region-behind-a-cut-asks-no-slower-voter.md) | Fixed |
 | 3 | [A repaired worker followed only dead members, if its donor withdrew just after serving it](repair-follows-only-the-dead.md) | Fixed |
 | 3 | [A run that was recovered from a joiner waited for that joiner's dead witness](recovered-joiner-waits-for-a-witness.md) | Fixed |
-| 3 | [A short outage of the whole network slows the syncs for minutes](short-outage-collapses-the-syncs.md) | Open |
+| 3 | [A short outage of the whole network slowed the syncs for minutes](short-outage-collapses-the-syncs.md) | Fixed |
 | 3 | [A shortage of descriptors at its first event loop aborted the process](first-event-loop-aborts.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stable standby with a slow link kept the lead, unnamed](slow-standby-keeps-the-lead.md) | Fixed |
@@ -110,6 +111,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Fixed |
 | 3 | [A step waited for as long as some uplinks crawled, and a stalled sum for its last copy](waits-without-a-deadline.md) | Fixed |
 | 3 | [A step waited without a deadline for a named member that could not get the last total](step-awaits-a-trailing-member-for-good.md) | Fixed |
+| 3 | [A stream stood still when a deal took its edge up again](stream-stands-still-after-a-new-series.md) | Fixed |
 | 3 | [A stream that led back to its own end counted as open](stream-reaches-its-own-end.md) | Fixed |
 | 3 | [A stream that only its sender saw end slows every step](half-open-stream-slows-every-step.md) | Fixed |
 | 3 | [A sum hung for two minutes after a leader with a thin uplink had handed over](sum-hangs-after-a-thin-leader-hands-over.md) | Fixed |
@@ -132,7 +134,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
 | 3 | [One slow route drives a sound region out, although a third region reaches both](slow-route-drives-a-region-out.md) | Fixed |
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
-| 3 | [Short stops that wander over the machines cut the syncs' pace to a third](starved-members-set-the-pace.md) | Open |
+| 3 | [Short stops that wander over the machines cost a quarter of the syncs' pace](starved-members-set-the-pace.md) | Open |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
 | 3 | [Survivors pulled, again and again, a step that they could not replay from](survivors-pull-a-useless-step.md) | Fixed |
@@ -146,7 +148,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [While routes failed, a sound member went on resting though a voter reached it](cut-off-member-stays-resting.md) | Fixed |
 | 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [With long steps, members that had joined long ago had no vote](long-steps-keep-members-from-voting.md) | Fixed |
-| 3 | [With small offers, a worker that was cut off for 12 s stays out for 30 s more](cut-worker-stays-out.md) | Open |
+| 3 | [With small offers, a worker that was cut off for 12 s stayed out for 30 s more](cut-worker-stays-out.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
 | 3 | [`poll` waited while its worker had to pull the state](poll-waits-for-a-pull.md) | Fixed |
@@ -161,7 +163,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable fetched every byte three times](inseparable-apply-pulls-three-times.md) | Fixed |
-| 4 | [A leader whose thin link has not been timed can blame its only neighbor](thin-leader-blames-its-neighbor.md) | Open |
+| 4 | [A leader whose thin link had not been timed could blame its only neighbor](thin-leader-blames-its-neighbor.md) | Fixed |
 | 4 | [A member that stood aside was still out 30 s after its link had mended](mended-link-keeps-a-member-aside.md) | Fixed |
 | 4 | [A newcomer reported a stall when steps took 30 s](newcomer-calls-a-slow-run-stalled.md) | Fixed |
 | 4 | [A newcomer that everybody can dial waited 2.5 s for its rank](dialable-newcomer-waits-for-knocks.md) | Fixed |
@@ -190,7 +192,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Two faults in a row can cost more than 3 s](two-faults-in-a-row-add-up.md) | Open |
 | 4 | [Under two cuts between regions, one region's work did not count](two-cuts-leave-a-region-out.md) | Fixed |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
-| 4 | [With the core API's `period_s`, a link that the updates fill by three quarters can rest for good](nearly-full-link-rests-for-good.md) | Open |
+| 4 | [With the core API's `period_s`, a link that the updates filled by three quarters could rest for good](nearly-full-link-rests-for-good.md) | Fixed |
 
 ## States
 
@@ -1061,6 +1063,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Under the DiLoCos, a DDP wrapper that was made after `found` or `join` was not refused](late-ddp-wrapper-is-not-seen.md) | Fixed |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
 | 4 | [With an unknown optimizer that shares a statistic, each joiner pulls up to three times](each-joiner-tries-parts-again.md) | Open |
+| 4 | [With no overlap, the pace's clock ran ahead of trainers that waited for the sums](pace-runs-ahead-of-waiting-trainers.md) | Fixed |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
 | 4 | [Work counts for more when a worker misses a sync](missed-sync-counts-for-more.md) | Fixed |
 
@@ -1327,7 +1330,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [Far joiners with large updates were refused on links that were fast enough](cold-links-are-taken-for-slow.md) | Fixed |
 | 3 | [Four failures were each seen once, and never traced](failures-seen-once.md) | Open |
-| 3 | [Many links that slow down at once cost one long step, and their members then rest in turn](unequal-links-collapse-at-scale.md) | Open |
+| 3 | [Many links that slow down at once cost one long step](unequal-links-collapse-at-scale.md) | Open |
 | 3 | [On a full shared link, each joiner fetched every update for itself](full-link-makes-every-peer-late.md) | Fixed |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |

@@ -1,6 +1,6 @@
-# With the core API's `period_s`, a link that the updates fill by three quarters can rest for good
+# With the core API's `period_s`, a link that the updates filled by three quarters could rest for good
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** playing the story of `test_a_sum_closes_at_its_deadline` with other seeds, by a model, in the simulator. It has not been tried on real processes.
 
@@ -9,9 +9,8 @@ Subject: Group. Rank 4. Open.
 **Cause.** A gradient that is not deposited ahead, as streaming DiLoCo's are, leaves only after its commit, and the total comes back after that. The deadline is one period, so the member meets it only if the two ways happen to overlap. The plan that takes its stripes also has it send everything again.
 While it rests it fetches the updates more slowly than they are made, and so is never near enough for a trial. Why it does so was not traced.
 
-**Tried.** Nothing was built. A deadline of twice the link's time would keep this member, and would also have every step wait for it.
+**Fix.** A step now waits for a member for at least as long as summing it again would take, and a full link stays in the sums while the backlog is being repaid. See [fixed roles](../fixed-roles.md).
 
-**Margins.** `test_a_sum_closes_at_its_deadline` has one of the seeds in which the member counts. The tests of a machine that stops and goes allow a lag of 13 syncs, and eight moments gave 9 to 14. Finding such a machine after 0.7 s of silence in place of 1 s gave 7 to 13.
-But in one of three seeds of `noisy` machines 2.7% of the sound offers then came late, where 0.3% had, so the time was left as it is.
+**Cost.** A step waits that much longer for a member that does not come.
 
-**Test.** `tests/known/test_sums.py::test_a_link_that_an_overlapped_update_fills_by_three_quarters_keeps_counting`
+**Test.** `tests/lab/simulator/test_blame.py::test_a_link_that_an_overlapped_update_fills_by_three_quarters_keeps_counting`

@@ -1,4 +1,4 @@
-# Many links that slow down at once cost one long step, and their members then rest in turn
+# Many links that slow down at once cost one long step
 
 Subject: Views. Rank 3. Open.
 
@@ -13,7 +13,8 @@ So [an uplink that overflows was paced](../full-links.md), and one plan leaves o
 The links' rates were measured 1.8 times too high, their downlinks dropped the heartbeats, members that caught up overflowed them further, and the leader took each silence for a cut route. [All of that is mended](../slow-links-at-scale.md).
 On the same 160 machines, training in that minute rose from 72.6% to 91.4%, where a calm group had 92.3%.
 
-**What remains.** The step that meets the slowdown takes 3 to 7 s. The overlap hides most of that, unless it is already spent: one such run trained for 79%. While the group is behind, slow members rest in turn, so 11 to 18% of the group's offers wait for a later sync.
+**What remains.** The step that meets the slowdown takes 3 to 7 s. The overlap hides most of that, unless it is already spent: one such run trained for 79%. Slow members used to rest in turn, so that 8 to 18% of the group's offers waited for a later sync.
+With [fixed roles](../fixed-roles.md) that is [under 2%](../pacing-on-machines.md), but the trainers wait for 4 to 5% of their time, where they waited for 2%.
 
 On one machine, eight workers with cards of 1 to 25 Gbit/s and syncs of 36 MB had 77 to 88% of their offers count in their own sync, where 87b1b0e9 had all. Both trained for 98%.
 [On 160 starved machines](../last-machines.md), a group trained for 75% with no fault and 72% beside the slow links. Members that were too slow were planned in and left out again in step after step.
