@@ -9,7 +9,7 @@ from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
-from tests.lab.simulator.test_deadlines import stops_and_goes
+from tests.lab.simulator.own_work import stops_and_goes
 
 
 def known(entry):

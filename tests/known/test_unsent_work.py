@@ -5,7 +5,7 @@ import pytest
 from tests.outer.lockstep import Lockstep
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
-from tests.torch.schemes.test_parting import leavers_row
+from tests.torch.schemes.parting import leavers_row
 from tests.torch.schemes.unsent import ROUND, build, step
 
 

@@ -14,7 +14,7 @@ from swarmfill.group.leader import lookahead
 from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.group.messages import StripePlan
 from swarmfill.lab.simulator.model import Host
-from tests.group.test_fuzz import damaged
+from tests.group.damage import damaged
 from tests.lab.simulator.staging import assert_needs_its_rule, run_briskly_until, view
 
 
