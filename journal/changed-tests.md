@@ -423,3 +423,42 @@ A model that wrote neither compared `checks/samples.py` with the rule that it re
 | `torch/test_editing` | It is as strict. The moved code does the same, and the imported `folder` is still set up for all 44 tests. |
 
 The mended rule was given 110 seeded runs of the real sampler, with deaths at random and up to four on one sound batch. Its first version blamed eight: such a batch can stay parked for good if its epoch has no filler, and a trial can outlast its epoch.
+
+## After 67e736cb
+
+A model that had written none of these changes read them up to a7ba5a9a. Where a story had changed or gone, it ran the old form on the new product, except as noted.
+
+| test | verdict |
+| --- | --- |
+| `test_deadlines`, a machine that stops and goes | It is weaker: the lag may reach 17 steps, and no longer 13. [Waiting out stops](waiting-out-stops.md) costs that in three of four stories, which are expected failures at the old limit. The fourth has the old limit again. It is stricter on who is named. |
+| ... members that trail | It had been deleted, which left `Tallies._earlier_lacks` with no test. It is back. Its mutant shows only with the senders' reports switched off, and 0.1 s earlier: the others then wait 3.1 s in place of 0.8. |
+| ... knocks during a cut | The cut came 0.3 s later, so that the mutant shows. The old moment passes, and is played again too. |
+| ... owners whose far streams stall | It is as strict. Seed 0 now runs with both guards, and seed 4 shows the mutant. |
+| ... a full link | Its claim is reversed by design, since such a link now keeps counting while a backlog is repaid. The two new stories have twice the stop and bound the lag. The old story's end still holds. |
+| ... a rest in a drain | It is as strict. It sets the long rest that it used to build up, and the old form passes. |
+| `test_series`, a backlog and a thin uplink | Both ran only with short steps, so that their mutants show. They run on the unchanged product again too. |
+| `test_tight_links`, a silent member | The pause is 2.3 s in place of 1.6, which is now waited out and so drops nobody. It is as strict. |
+| `test_lone_founder`, the founder's copies | It no longer took a large crowd's path. It takes both now. |
+| ... each update enters a region once | It had been deleted with its rule, and no entry named the cost. It is an expected failure now, for [a new bug](bugs/crowds-updates-cross-regions-often.md). |
+| `test_relays` and `test_slow_links` | They are stricter. |
+| The new mutants in `test_deadlines`, `test_series` and `test_books` | Each follows a rule that has moved or been replaced. |
+| `test_quarantine`, bad batches at the end | It is weaker by one bad sample, which stays owed where it was skipped. Clearing a trial's only filler requires that. No further sound sample is owed. |
+| `test_missed_syncs` and `test_several_syncs` | They are as strict. Their exact figures follow the new numbers of open slots and of syncs in a step. |
+| `test_editing` and `test_lasting_edits` | They are as strict. They shorten the new wait for a standby to reach their old cases, and new tests cover that wait. |
+| Both `test_deposits`, `test_holdouts`, `test_flipped_sums`, `test_streaming_pace`, `test_screening`, `test_orders` and `test_destinations` | They are as strict, and only follow changed interfaces. |
+| `test_lengths`, `test_mixtures`, `test_overview` and `test_spot` | They are stricter. |
+| The simulator's heal | It is milder, and rightly so: a transfer now speeds up when its link recovers. `fault_pairs` gains three faults, so its seeds draw other stories. The tests name theirs. |
+| The simulator's late edges, filler and trainers | They model what the product has gained, and no judge has changed. |
+| The judge of samples | It is stricter on departures and repeats, [as above](#a-second-reading-of-the-judges-account-of-samples). It is looser in one way: after a late trial, each epoch's debt is excused until a sample is next skipped. That was only read. |
+
+These expected failures have left `tests/known/`.
+
+| test | verdict |
+| --- | --- |
+| An outage costs no owner its stripes | Its story had lost the check on owners, which had moved to another fault. It has that again. |
+| A skip past a crowd of joiners | It is weaker. The count now comes from `dealt`. With a count of used samples the old form still fails, and [its entry](bugs/crowd-of-joiners-reaches-past-a-skip.md) shows why that cannot be exact. |
+| A plain DiLoCo edit that outlasts the group's patience | It is weaker. The edit had to reach the joiner, and now [its trainer raises and saves it](bugs/very-long-edit-ties-with-a-joiner.md). The old form was not run, since the new one asserts its opposite. |
+| The other two edits, the preempted founder, the unsaved skip, the founder's seats and the slow route | They were rewritten, and each old form passes too. |
+| A sync's cost for each part | It now counts lines of Python, and no longer the encoded values. So native work that grows with the parts passes. It was only read. |
+| The narrow voter and the owed batches | They are stricter. They were only read. |
+| All others | They moved with their stories and limits unchanged. |

@@ -46,5 +46,6 @@ def test_short_stops_that_wander_cost_a_tenth_of_the_pace_at_most():
 
 
 @known("starved-members-set-the-pace.md")
-def test_a_machine_that_stops_and_goes_costs_a_lag_of_under_14_steps():
-    stops_and_goes(2, 36_000_000, 3.2, most_lag=14)
+@pytest.mark.parametrize(("per_region", "at_s"), [(2, 3.2), (2, 3), (3, 3)])
+def test_a_machine_that_stops_and_goes_costs_a_lag_of_under_14_steps(per_region, at_s):
+    stops_and_goes(per_region, 36_000_000, at_s, most_lag=14)

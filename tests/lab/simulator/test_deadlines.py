@@ -10,6 +10,7 @@ import pytest
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.group import bits, stops
+from swarmfill.group.allreduce.tallies import Tallies
 from swarmfill.group.events import Handover, Stage
 from swarmfill.group.leader import deadlines, detours, judge, latecomers, remedies, routes
 from swarmfill.group.leader.detours import Detours
@@ -64,7 +65,7 @@ def test_a_machine_that_stops_and_goes_is_found_within_a_few_stops():
     assert_needs_its_rule(lambda: stops_and_goes(2, 36_000_000, 3.2), stops, "_STARVED", 1)
 
 
-@pytest.mark.parametrize("story", [(3, 2_000_000, 0), (3, 36_000_000, 3), (2, 36_000_000, 3)])
+@pytest.mark.parametrize("story", [(3, 2_000_000, 0, 14), (3, 36_000_000, 3), (2, 36_000_000, 3)])
 def test_so_it_is_in_other_groups_and_at_other_moments(story):
     stops_and_goes(*story)
 
@@ -79,14 +80,15 @@ def test_a_voter_that_is_seated_during_a_cut_does_not_take_a_region_for_undialab
 
 
 def test_those_that_knock_during_a_cut_do_not_take_a_region_for_undialable():
-    def story():
+    def story(after_s=0.3):
         with run("abcd" * 4, overlap=33) as world:
             world.join(Host("w99", "a", gbps=10))
-            world.timeline.run(0.3)
+            world.timeline.run(after_s)
             fault_table.cut_at_leader(world)
             world.timeline.run(10)
             assert len(view(world).undialable) <= 1  # It was tried before the cut was known.
 
+    story(0)
     assert_needs_its_rule(story, Knocker, "_is_cut_off", lambda *_: False)
 
 
@@ -126,6 +128,19 @@ def test_a_member_whose_streams_always_seem_lost_does_not_void_every_sum():
             assert len(world.ledger.contributors) - syncs >= 12
 
     assert_needs_its_rule(story, remedies, "_RENEWAL_S", 0)
+
+
+def test_members_that_trail_say_what_they_lack(monkeypatch):
+    def story(at_s=0.1):
+        with run(sync_bytes=300_000, overlap=8) as world:
+            world.timeline.run(at_s)  # The hole opens while the region is receiving a total.
+            sound = world.workers.keys() - fault_table.black_hole_into(world)
+            world.timeline.run(8)
+            assert all(b - a < 1 for name in sound for a, b in world.workers[name].all_waits())
+
+    story(0.2)
+    monkeypatch.setattr(routes, "late_edges", lambda _: [])  # A second guard.
+    assert_needs_its_rule(story, Tallies, "_earlier_lacks", lambda *_: {})
 
 
 def test_a_region_that_cannot_count_under_two_cuts_is_named_with_both_routes(monkeypatch):

@@ -15,11 +15,11 @@ from tests.lab.simulator.swarms import PARTS
 _STEPS = 4
 
 
-@pytest.fixture(scope="module")
-def copies():
+def copies(star_peers):
     """How often each update went from one host to another, while two in each region pulled."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
+        patch.setattr("swarmfill.group.catchup.sharing._STAR_PEERS", star_peers)
         for name in ("_LEAST_BYTES", "_LEAST_PIECE_BYTES", "_PIECE_BYTES"):
             patch.setattr(fetcher, name, 1)
         world = group("a", claim="exact", part_bytes=PARTS[:16], transfer_s=8.0, hash_s=4.0)
@@ -42,8 +42,9 @@ def copies():
     return sent
 
 
-def test_the_founder_sends_each_update_once(copies):
-    assert sum(n for (sender, _), n in copies.items() if sender == "w0") == 1
+@pytest.mark.parametrize("star_peers", [16, 4], ids=["few", "crowd"])
+def test_the_founder_sends_each_update_once(star_peers):
+    assert sum(n for (sender, _), n in copies(star_peers).items() if sender == "w0") == 1
 
 
 def crowd_on_a_founder(count, seed=0, **job):

@@ -49,13 +49,13 @@ def contributors_to(world, slot):
 
 
 def test_a_backlog_is_repaid_while_its_steps_are_decided_and_applied(monkeypatch):
-    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
-
     def story():
         with behind() as world:
             world.timeline.run(4)
             assert lag(world) <= 3
 
+    story()
+    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
     assert_needs_its_rule(story, lookahead, "_AHEAD_BYTES", 0)
 
 
@@ -124,8 +124,6 @@ def test_a_newcomer_that_offers_too_early_counts_exactly(no_new_owners, monkeypa
 
 
 def test_a_thin_uplink_holds_no_sum_back(monkeypatch):
-    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
-
     def story():
         hosts = [Host(f"w{n}", "abc"[n % 3], gbps=6) for n in range(9)]
         with streaming(hosts, 36_000_000, 33, 0) as world:
@@ -138,4 +136,6 @@ def test_a_thin_uplink_holds_no_sum_back(monkeypatch):
             world.timeline.run(17)
             assert world.workers["w0"].lags[-1][1] <= 4
 
+    story()
+    monkeypatch.setattr(schedule, "_MOST_SYNCS", 5)  # Longer steps are a second remedy.
     assert_needs_its_rule(story, Uplink, "settle", lambda *_: 0)

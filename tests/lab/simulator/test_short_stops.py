@@ -125,6 +125,7 @@ def test_everybody_is_soon_back_after_an_outage():
     with after_an_outage(lambda _: chance.uniform(0, 6)) as world:
         world.timeline.run(6 + fault_pairs.BACK_S)
         fault_pairs.require_back(world, {*world.workers})
+        assert not has_unfit(world)
 
 
 def test_an_outage_has_all_streams_renewed_once_it_is_over(caplog):
