@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tests.lab.simulator.test_lone_founder import copies
+from tests.lab.simulator.founders_crowd import copies
 
 
 @pytest.mark.xfail(
