@@ -15,7 +15,7 @@ An outvoted copy is also presumed to be right but for a bit, and replays updates
 
 - **The fact is logged.** The audit result that goes with update N+1 has `unedited`, under every scheme. A guarded state sends its old root twice, as its root and as `unedited`, since the log may hold that root already. It takes the new roots only with an update that is so marked, and that update counts as having written the edited parts. A step with an edit waits until it has an audit result.
 - **A copy that lacks the edit has fallen behind, and is not wrong.** It applies no marked update, takes no strike, and is set aside like any copy that has to pull. If the donors go, it comes back as step N, which can be saved or recovered from.
-- **The block returns once the log holds the edit.** For a state that is not guarded, a record with no update names the step's new root. Copies with no rank pull that same step, and the first to have it logs that too. Streaming's roots change only with an update, so its block ends with a step of the group.
+- **The block returns once the log holds the edit.** For a state that is not guarded, a record with no update names the step's new root. Copies with no rank pull that same step, and the first to have it, by a pull or by its own block, logs that too. An [heir's edit](bugs/heirs-edit-is-not-logged.md) counts before it has a rank. Streaming's roots change only with an update, so its block ends with a step of the group.
 - **The only trainer's block also waits for a second copy,** for up to 60 s, and not again for standbys that have once taken longer. Under a DiLoCo the group waits for that trainer during the block, for up to ten minutes.
 - **The only PyTorch trainer leaves once an audit names a second holder.** It takes empty steps meanwhile, since only the leader hears the standbys' roots. A notice of preemption ends that wait, and so do ten minutes. Any last trainer that leaves sooner writes a rescue file, unless it has saved.
 

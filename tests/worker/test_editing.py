@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -16,6 +17,7 @@ from swarmfill.group.events import Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch import whole
 from swarmfill.worker import edits
+from swarmfill.worker.life.verifying import Verifying
 from tests.cli.site import eventually
 from tests.ports import free_address
 from tests.worker.rescue_files import accepted, is_marked, rescue_files
@@ -266,6 +268,129 @@ def test_no_standby_goes_on_without_an_edit_of_two_trainers_that_both_leave(tmp_
     eventually(lambda: waiting.done() or life.phase.name == "STANDBY_REPAIRING")
     standbys[0].interrupt()
     assert waiting.exception() or (spare.state["teacher"] == 3).all()
+
+
+@pytest.mark.parametrize(("is_ranked", "factor"), [(False, 1), (False, 3), (True, 3)])
+def test_an_heirs_edit_reaches_the_next_standby(tmp_path, folder, is_ranked, factor):
+    """With a `factor` above 1, the first trainer has edited the same step."""
+    first, keys = free_address(), throwaway_run(tmp_path / "keys", ["a", "b", "c"])
+    own = {"listen": "127.0.0.1:0", "neighbors": [first], "stable": True}
+    founder = Program(swarmfill.Config(credentials=keys["a"], listen=first))
+    heir = Program(swarmfill.Config(credentials=keys["b"], wanted_size=1, **own))
+    spare = Program(swarmfill.Config(credentials=keys["c"], **own))
+    with (
+        founder.enter() as worker,
+        heir.enter(swarmfill.standby) as second,
+        spare.enter(swarmfill.standby) as third,
+    ):
+        promoted, waiting = in_background(second.wait), in_background(third.wait)
+        lives = second._engine.life, third._engine.life
+        while not all(each.member and each.step > 4 for each in lives):
+            train(worker, worker.step + 1)
+        with worker.editing():
+            founder.state["teacher"] *= factor
+        root, step = worker._engine.life.check.root, worker.step
+        eventually(lambda: all(x.is_verified and x.check.root == root for x in lives))
+        worker.close()
+        worker = promoted.result()
+        while is_ranked and not worker.ranked:
+            worker.commit(np.ones(1))
+        assert (worker.ranked, worker.step) == (is_ranked, step)
+        with worker.editing():
+            heir.state["teacher"] *= 5
+        logged = worker._engine.life.latest_standing.edit
+        is_logged = logged and logged.root == worker._engine.life.check.root
+        is_pulled = (spare.state["teacher"] == 5 * factor).all()
+        train(worker, step + 3)
+        third.interrupt()
+        waiting.exception()
+    assert is_logged and is_pulled and (heir.state["teacher"] == 5 * factor).all()
+
+
+@pytest.mark.parametrize("how", [swarmfill.standby, swarmfill.join])
+def test_a_newcomer_pulls_an_edit_that_came_before_its_copy_was_checked(
+    programs, how, monkeypatch, caplog
+):
+    trainer, newcomer = programs
+    is_pulled, is_done, accept = threading.Event(), threading.Event(), Verifying.accept_copy
+
+    def accept_late(verifying):
+        life = verifying._life
+        while not (life.standing and life.standing.edit):
+            yield from verifying._following.take_up_to_update()
+            if life.standing:
+                is_pulled.set()
+            time.sleep(0.01)
+        yield from accept(verifying)
+
+    def enter():
+        with newcomer.enter(how):
+            is_done.wait(100)
+
+    monkeypatch.setattr(Verifying, "accept_copy", accept_late)
+    monkeypatch.setattr(edits, "WAIT_S", 30.0)
+    with trainer.enter() as worker:
+        train(worker, 3)
+        entering = in_background(enter)
+        assert is_pulled.wait(60)
+        eventually(lambda: worker._engine.sidecar.copies().idlers)
+        with worker.editing():
+            trainer.state["teacher"] *= 3
+        has_edit = (newcomer.state["teacher"] == 3).all()
+        is_done.set()
+        assert has_edit and "No standby has pulled" not in caplog.text
+        entering.result()
+
+
+@pytest.mark.parametrize("values", [(3,), (2, 3)])
+def test_the_only_trainer_does_not_wait_for_a_joiner_that_makes_the_edit_too(
+    programs, monkeypatch, caplog, values
+):
+    def loop(program, worker):
+        for value in values:
+            with worker.editing():
+                program.state["teacher"][:] = value
+        train(worker, 6)
+
+    monkeypatch.setattr(edits, "WAIT_S", 20.0)
+    with programs[0].enter() as first:
+        train(first, 3)
+        with programs[1].enter(swarmfill.join) as second:
+            for each in [*map(in_background, [loop] * 2, programs, (first, second))]:
+                each.result()
+    assert "No standby has pulled" not in caplog.text
+    assert all((each.state["teacher"] == 3).all() for each in programs)
+
+
+def test_two_heirs_that_edit_before_they_commit_do_not_wait_for_each_other(
+    tmp_path, folder, monkeypatch, caplog
+):
+    def inherit(program, standby):
+        worker = standby.wait()
+        both.wait(60)
+        with worker.editing():
+            program.state["teacher"][:] = 3
+        both.wait(60)
+
+    monkeypatch.setattr(edits, "WAIT_S", 20.0)
+    first, keys = free_address(), throwaway_run(tmp_path / "keys", ["a", "b", "c"])
+    own = {"listen": "127.0.0.1:0", "neighbors": [first], "stable": True}
+    heirs = [Program(swarmfill.Config(credentials=keys[name], **own)) for name in "bc"]
+    both = threading.Barrier(2)
+    with contextlib.ExitStack() as stack:
+        founder = Program(swarmfill.Config(credentials=keys["a"], listen=first))
+        worker = stack.enter_context(founder.enter())
+        standbys = [stack.enter_context(each.enter(swarmfill.standby)) for each in heirs]
+        running = [*map(in_background, [inherit] * 2, heirs, standbys)]
+        while not all(x.step > 4 and x._engine.life.member for x in standbys):
+            train(worker, worker.step + 1)
+        eventually(lambda: all(each.step == worker.step for each in standbys))
+        worker.close()
+        for each in standbys:
+            each.promote()
+        for each in running:
+            each.result()
+    assert "No standby has pulled" not in caplog.text
 
 
 def test_a_save_after_an_edit_replaces_one_of_the_same_step(programs, tmp_path):

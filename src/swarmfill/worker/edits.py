@@ -39,7 +39,7 @@ def awaiting_second_copy(engine: Engine) -> Iterator[None]:
     Standbys that have once been too slow are not waited for until one has caught up.
     """
     life, began = engine.life, time.monotonic()
-    while life.edits_alone and is_owed(engine) and not life.has_overdue_edit:
+    while life.editors == 1 and is_owed(engine) and not life.has_overdue_edit:
         if _is_noticed(engine, began):
             return
         if time.monotonic() > began + WAIT_S:
@@ -55,9 +55,9 @@ def is_owed(engine: Engine) -> bool:
     Until the next step, any other trainer is taken to have made it too.
     """
     life = engine.life
-    if engine.closed or not (life.has_lone_edit and life.standing) or life.rank is None:
+    if engine.closed or not (life.has_lone_edit and life.trainers):
         return False
-    copies, is_unaudited = engine.sidecar.copies(), life.check.unedited and life.standing.size > 1
+    copies, is_unaudited = engine.sidecar.copies(), life.check.unedited and life.trainers > 1
     return bool(copies and copies.idlers) and not is_unaudited
 
 

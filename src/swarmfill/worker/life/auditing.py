@@ -228,17 +228,21 @@ class Auditing:
         """
         life = self._life
         edit = life.standing.edit if life.standing else None
-        is_idle = life.is_verified and life.rank is None and not life.check.edits
-        if not (edit and edit.step == life.step and is_idle):
+        if not (edit and edit.step == life.step and life.is_verified and life.rank is None):
             return
         yield from life.check.hash()
-        if life.check.matches(edit.root):
-            if not edit.is_shared:
-                yield effects.Tell(msgspec.structs.replace(edit, is_shared=True))
+        yield from self._second(edit)
+        if life.check.matches(edit.root) or (life.check.edits and life.editors):
             return
         edit, last = msgspec.structs.replace(edit, is_shared=False), self._pulled_for
         self._pulled_for = edit
         raise self._fall_behind_edit(life.step + (edit == last))
+
+    def _second(self, edit: events.Edit) -> Flow[None]:
+        """Ends another editor's wait for a second copy, if this is one."""
+        life = self._life
+        if life.check.matches(edit.root) and not (edit.is_shared or edit.editor == life.name):
+            yield effects.Tell(msgspec.structs.replace(edit, is_shared=True))
 
     def _fall_behind_edit(self, least_step: int) -> Reload:
         life = self._life
@@ -319,7 +323,7 @@ class Auditing:
     def begin_edit(self) -> Flow[None]:
         """Checks the state before a declared block, whose seal would hide an earlier change."""
         life = self._life
-        life.edits_alone = life.rank is not None and bool(life.standing and life.standing.size == 1)
+        life.editors = yield from self._count_trainers()
         life.has_overdue_edit &= life.has_lone_edit
         life.check.lend()
         yield from self.inspect() if life.check.is_sealed else life.check.hash(fresh=True)
@@ -332,13 +336,34 @@ class Auditing:
         life, check, before = self._life, self._life.check, self._life.check.root
         if check.changed:
             return None
+        trainers = yield from self._count_trainers()
+        life.editors = life.editors or trainers
+        check.edits = max(check.edits, self._logged_edits)
         yield from check.edited()
         life.has_lone_edit |= bool(check.unedited)
         if check.parts or check.root != before:
             yield effects.Withdraw()  # Pulls under way have copies of the old bytes.
             yield from self.report_root()
-        is_news = check.root != before and life.rank is not None and not check.parts
-        return events.Edit(life.step, check.edits, check.root) if is_news else None
+        is_news = check.root != before and trainers and not check.parts
+        return events.Edit(life.step, check.edits, check.root, life.name) if is_news else None
+
+    def _count_trainers(self) -> Flow[int]:
+        life = self._life
+        if life.rank is None:  # The last one may have gone since this worker came in.
+            life.news += yield effects.Receive(0)
+        return life.trainers
+
+    @property
+    def _logged_edits(self) -> int:
+        """How many blocks of this step the present one follows, by the log.
+
+        Trainers that make the same edit side by side each start from the unedited state.
+        """
+        life = self._life
+        edit = latest.edit if (latest := life.latest_standing) else None
+        if not (edit and edit.step == life.step):
+            return 0
+        return edit.count if life.editors == 1 or life.check.matches(edit.root) else 0
 
     def await_logged(self, edit: events.Edit, wait_s: float) -> Flow[bool]:
         """Whether the log holds that, or never will. It acts on no news."""
@@ -351,11 +376,15 @@ class Auditing:
         def is_over() -> bool:
             has_lost_track = any(isinstance(news, events.Behind) for news in life.news)
             standing = life.latest_standing
-            is_out = not standing or standing.rank is None or standing.run != life.run
+            is_out = not (standing and standing.member) or standing.run != life.run
             return is_logged() or is_out or has_lost_track or life.backlog > 0
 
         yield from life.listen(is_over, (yield effects.Clock()) + wait_s)
-        life.has_lone_edit &= not (edit.is_shared and is_logged())
+        logged = latest.edit if (latest := life.latest_standing) else None
+        if logged and logged.root == edit.root and is_logged():
+            life.has_lone_edit &= not edit.is_shared
+            if life.editors == 1:  # Two heirs may each take itself for the only one.
+                yield from self._second(logged)
         return is_over()
 
     def _choose_remedy(self, audit_result: events.AuditResult) -> Flow[verification.AuditRemedy]:

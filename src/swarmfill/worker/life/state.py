@@ -104,8 +104,8 @@ class LifeState:
         """No audit has found a second copy of its last declared edit."""
         self.has_overdue_edit = False
         """It has waited in vain for that, and none has been found since."""
-        self.edits_alone = False
-        """It was the only trainer when its last declared block began."""
+        self.editors = 0
+        """The `trainers` of its last declared block."""
         self.unseen_through = -1
         """The last step whose gradient is `unseen`, as `Lineage` has it."""
         self.sources: tuple[str, ...] = ()
@@ -170,9 +170,20 @@ class LifeState:
         return not self.loaded or self.loaded.step < self.trained_step
 
     @property
+    def trainers(self) -> int:
+        """How many programs take their turn at this step, or 0 if this worker's is not among them.
+
+        An heir has no rank until its first commit, and cannot know whether there are others.
+        """
+        standing = self.standing if self.rank is not None else self.latest_standing
+        if not (standing and standing.member and standing.run == self.run):
+            return 0
+        return standing.size if standing.rank is not None else int(not standing.has_trainers)
+
+    @property
     def has_only_edit(self) -> bool:
         """No update has taken its declared edit, and no other worker has made or pulled that."""
-        is_only = self.check.parts or (self.edits_alone and self.has_lone_edit)
+        is_only = self.check.parts or (self.editors == 1 and self.has_lone_edit)
         return bool(is_only and self.check.unedited)
 
     @property
