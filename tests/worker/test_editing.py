@@ -342,6 +342,32 @@ def test_a_newcomer_pulls_an_edit_that_came_before_its_copy_was_checked(
         entering.result()
 
 
+def test_a_joiner_that_replays_up_to_an_edit_is_not_blamed_for_lacking_it(programs):
+    trainer, joiner = programs
+    is_pulled, is_logged = threading.Event(), threading.Event()
+
+    def on_progress(progress):
+        if progress.verified_bytes == progress.total_bytes:
+            is_pulled.set()
+            is_logged.wait(60)
+
+    def edit():
+        with worker.editing():
+            trainer.state["teacher"] *= 3
+
+    with trainer.enter() as worker:
+        train(worker, 3)
+        joining = in_background(lambda: joiner.enter(swarmfill.join, on_progress=on_progress))
+        assert is_pulled.wait(60)
+        train(worker, 4)
+        editing = in_background(edit)
+        eventually(lambda: editing.done() or worker._engine.life.latest_standing.edit)
+        is_logged.set()
+        with joining.result() as second:
+            editing.result()
+            assert (joiner.state["teacher"] == 3).all() and not second.controls.mismatches
+
+
 @pytest.mark.parametrize("values", [(3,), (2, 3)])
 def test_the_only_trainer_does_not_wait_for_a_joiner_that_makes_the_edit_too(
     programs, monkeypatch, caplog, values

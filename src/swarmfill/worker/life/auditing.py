@@ -238,6 +238,14 @@ class Auditing:
         self._pulled_for = edit
         raise self._fall_behind_edit(life.step + (edit == last))
 
+    def require_no_edit(self) -> Flow[None]:
+        """A replay that differs from witnesses who have edited its step has only fallen behind."""
+        life = self._life
+        life.news += yield effects.Receive(0)
+        known = (each for each in (life.standing, *life.news) if isinstance(each, events.Standing))
+        if any(each.edit and each.edit.step == life.step for each in known):
+            raise self._fall_behind_edit(life.step)
+
     def _second(self, edit: events.Edit) -> Flow[None]:
         """Ends another editor's wait for a second copy, if this is one."""
         life = self._life
