@@ -8,6 +8,6 @@ Subject: Group. Rank 3. Fixed.
 
 **Cause.** `Uplink.missed` took the cut's length for an offer's time on the link, so the worker picked only syncs that were far ahead. Only an offer's departure corrected that, and small offers do not leave ahead of their commits.
 
-**Fix.** The sidecar tells the trainer when a step never awaited it, and such a miss says nothing of its uplink. The worker's work then counted after 1.9 s. No cost is known.
+**Fix.** A worker whose offers do not leave ahead never takes its uplink for thin, since choosing offers cannot help it. The worker's work then counted after 1.9 s. No cost is known.
 
 **Test.** `tests/lab/simulator/test_short_stops.py::test_a_worker_with_small_offers_counts_soon_after_its_cut`.

@@ -1,6 +1,6 @@
-# A sound member can rest for up to 20 s beside a joiner whose streams fail
+# A sound member could rest for up to 20 s beside a joiner whose streams fail
 
-Subject: Group. Rank 4. Open.
+Subject: Group. Rank 4. Fixed.
 
 **Found by** a test of joins under faults on real processes, by a model, once, at ab84b0dc. A joiner behind NAT entered beside a sound member during two deaths. That member was named as too slow, and was left out for 18 s, although the joiner had left after 4.
 Its record was not kept. The simulator shows the like if the joiner's streams fail within its first steps. Nothing is lost, since [late work counts](old-work-is-dropped.md).
@@ -21,4 +21,6 @@ Sparing whoever trails, or the 16 s at a first rest, would mend the rest. But tr
 
 **A joiner itself was blamed** in seed 48009285. It was the first behind a second NAT, and reached neither its parent nor its owners. The parent reported it as silent, and the leader did not read the report that the joiner had sent it directly. It does now, so those owners lose their stripes and the joiner counts.
 
-**Tests.** `tests/known/test_sums.py::test_a_member_that_a_failing_joiner_has_held_up_does_not_rest`, and for what is mended `tests/lab/simulator/test_blame.py`
+**Fix.** The second way ended when [silence was waited out for 2 s](../waiting-out-stops.md), which that entry gives the cost of. Of 15 stories with the fault at other moments, none now names a sound member.
+
+**Tests.** `tests/lab/simulator/test_blame.py`

@@ -294,7 +294,7 @@ def test_a_newcomer_enters_a_series_and_counts_from_its_first_slot(tmp_path, mon
         return plan(planner, view, [name for name in names if int(name[1:]) < 6], *rest)
 
     def deferrals(worker):
-        return [each for each in worker.got(events.Deferred) if not each.may_offer]
+        return [each for each in worker.got(events.Deferred) if not each.excused]
 
     def add(group, source):
         (newcomer := group.add()).follow(source)

@@ -14,7 +14,7 @@ import swarmfill
 from swarmfill.outer.holder import Holder
 from swarmfill.torch import DiLoCo
 from swarmfill.transfer import Puller
-from swarmfill.transfer.fetch.roster import SOURCE_BYTES
+from swarmfill.transfer.wire import SOURCE_BYTES
 from tests.cli.site import eventually
 from tests.outer.holding import Model, Run, build, kill
 from tests.torch.conftest import one_thread as one_thread

@@ -2,8 +2,11 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
+from swarmfill.group.events import Deferred, Deposit
+from swarmfill.outer.consignor import LEAST_BYTES, Consignor
 from swarmfill.outer.dealer import MOST_ROUNDS_OWED
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.uplink import Uplink
@@ -58,3 +61,15 @@ def test_a_miss_that_the_uplink_did_not_cause_changes_nothing():
     uplink.shipped(0, 0.7, 1.0, 0.7)
     uplink.missed(0, [0], 1.0, 5.0)
     assert uplink.carries(1) and uplink.may_commit(1)
+
+
+@pytest.mark.parametrize(("excused", "is_thin"), [(1, True), (2, False)])
+def test_only_the_step_that_began_without_it_excuses_an_offer_that_has_not_left(excused, is_thin):
+    """The news of the next step can come before the worker has applied the one that it missed."""
+    made = Deposit(0), 1.0
+    consignor = Consignor(Schedule(8, 8, 3), LEAST_BYTES, lambda *_: made, lambda _: None)
+    consignor.period_s = 1.0
+    consignor.put(0, (np.ones(1), 1.0), 0.0)
+    consignor.departed.append(Deferred(2, excused))
+    consignor.settle(1, [0], 5.0)
+    assert consignor.uplink.is_thin == is_thin

@@ -50,7 +50,7 @@ OBSERVING: dict[bytes, dict[str, _Fields]] = {
     },
     b"T": {
         **dict.fromkeys(("Warm", "Close", "Ping", "Describe", "Order"), ()),
-        **dict.fromkeys(("Reserve", "Stay", "Watch"), ()),
+        **dict.fromkeys(("Queue", "Reserve", "Stay", "Watch"), ()),
         "Open": ("address",),
     },
     b"S": {

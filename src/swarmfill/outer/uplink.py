@@ -24,8 +24,8 @@ class Uplink:
         self.is_thin = False
         self.first_sync = 0
         """The sums of earlier ones have begun without this worker."""
-        self.excused_to = 0
-        """No step before this sync has waited for its offers."""
+        self.excused: set[int] = set()
+        """No step has awaited its offers for these syncs, so their age says nothing."""
         self._settled = 0
         """It has told the owners that it offers to no sync before this but those it has chosen."""
         self._left_at = -math.inf
@@ -55,7 +55,8 @@ class Uplink:
 
     def forget(self) -> None:
         """The group may go back to an earlier sync."""
-        self.first_sync = self.excused_to = self._settled = 0
+        self.first_sync = self._settled = 0
+        self.excused = set()
 
     def deposited(self, sync: int, now: float) -> None:
         self._unshipped = self._unshipped | {sync: now}
@@ -73,10 +74,10 @@ class Uplink:
 
     def missed(self, sync: int, deposited: Collection[int], period_s: float, now: float) -> None:
         """That sync has taken place without the offer that was deposited for it."""
-        if self.is_thin or not period_s or sync < self.excused_to:
+        if self.is_thin or not period_s:
             return
         took_s = self._times_s[-1]
-        if sync in self._unshipped:
+        if sync in self._unshipped and sync not in self.excused:
             took_s = max(took_s, now - self._busy_since(now), 2 * period_s)
         if took_s > max(period_s, _LEAST_PERIOD_S):
             self.is_thin, self._chosen = True, {*deposited} - self._unshipped.keys()

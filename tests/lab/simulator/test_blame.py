@@ -1,5 +1,7 @@
 """A sound member is neither named nor put to rest for what is no fault of its link."""
 
+import pytest
+
 from benchmarks.group import fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
@@ -11,6 +13,11 @@ from tests.lab.simulator.stripes import REGIONS, slow_down
 
 def test_a_member_does_not_rest_for_the_wait_that_a_joiner_behind_nat_has_caused():
     assert beside_a_hidden_joiner(fails_after_s=0) <= {"w9"}
+
+
+@pytest.mark.parametrize("after_s", [0.9, 1.3, 1.7])
+def test_nor_does_one_that_still_lacks_the_total_that_the_joiner_owned(after_s):
+    assert beside_a_hidden_joiner(after_s) <= {"w9"}
 
 
 def test_a_member_that_offers_nothing_is_not_taken_for_a_thin_link():

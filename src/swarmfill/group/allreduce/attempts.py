@@ -209,7 +209,7 @@ class Attempts:
             context.outputs.append(Deferred(plan.starts[me]))
         self._was_counted_on |= self._awaits_gradient
         if mask and plan.offer_bytes and not self._was_counted_on:
-            context.outputs.append(Deferred(plan.slots.stop, may_offer=True))
+            context.outputs.append(Deferred(plan.slots.stop, excused=len(plan.slots)))
         if self._awaits_gradient and contribution:
             self._enter(plan, contribution)
         elif self._awaits_gradient:  # Its trainer may still be applying the last step.
