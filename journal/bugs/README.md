@@ -163,6 +163,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable fetched every byte three times](inseparable-apply-pulls-three-times.md) | Fixed |
+| 4 | [A large crowd's updates enter a region several times](crowds-updates-cross-regions-often.md) | Open |
 | 4 | [A leader whose thin link had not been timed could blame its only neighbor](thin-leader-blames-its-neighbor.md) | Fixed |
 | 4 | [A member that stood aside was still out 30 s after its link had mended](mended-link-keeps-a-member-aside.md) | Fixed |
 | 4 | [A newcomer reported a stall when steps took 30 s](newcomer-calls-a-slow-run-stalled.md) | Fixed |
@@ -172,11 +173,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A refused twin's second start ended the sound worker](restarted-twin-ends-the-incumbent.md) | Fixed |
 | 4 | [A region that stops receiving can outlast a short overlap](deaf-region-is-found-in-waves.md) | Fixed |
 | 4 | [A request for a handover flooded a group that had no majority](pending-handover-floods-a-stopped-group.md) | Fixed |
-| 4 | [A sound member can rest for up to 20 s beside a joiner whose streams fail](member-rests-beside-a-failing-joiner.md) | Open |
+| 4 | [A sound member could rest for up to 20 s beside a joiner whose streams fail](member-rests-beside-a-failing-joiner.md) | Fixed |
 | 4 | [A sound member rested because it could not dial an owner behind another NAT](hidden-owner-keeps-its-stripes.md) | Fixed |
 | 4 | [A standby that wakes from a hang promoted itself into a full group](woken-standby-overfills-the-group.md) | Fixed |
 | 4 | [A standby uses a whole core while every other member is dead](standby-redials-the-dead.md) | Fixed |
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
+| 4 | [A thin uplink could fail to learn that it was thin](thin-uplink-is-excused.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
@@ -210,6 +212,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [A juror whose link was reset voted twice for a checkpoint](reset-witness-votes-twice.md) | Fixed |
 | 1 | [A load cut the program's own set off from the state](set-is-not-loaded-in-place.md) | Fixed |
 | 1 | [A numpy string in the state ended every worker](numpy-string-ends-every-worker.md) | Fixed |
+| 1 | [A promoted standby's edit was not logged, and died with it](heirs-edit-is-not-logged.md) | Fixed |
 | 1 | [A recovery ended the replacement that was waiting to join](recover-ends-waiting-replacement.md) | Fixed |
 | 1 | [A repair could put a later state back as an earlier step](late-copy-is-put-back-as-an-earlier-step.md) | Fixed |
 | 1 | [A repair mended a copy of a read-only array, and the program kept the flip](repair-detaches-a-locked-array.md) | Fixed |
@@ -350,6 +353,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Joiners that had copied a flipped bit were stopped, and not repaired](copies-of-a-flip-pass-for-a-program.md) | Fixed |
 | 3 | [Sound standbys all stopped after their only trainer's bit had flipped](agreeing-standbys-stop-for-a-trainers-flip.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
+| 3 | [The only trainer's edit and a joiner waited for each other](editor-and-joiner-wait-for-each-other.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two joiners came to a recovered run with its origin's state from before a flip](joiners-hold-the-state-from-before-a-flip.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
@@ -365,6 +369,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A joiner does not take on an array's read-only flag](joiner-lacks-a-read-only-flag.md) | Limit |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A joiner waits for parts that later joiners are to fetch](joiner-waits-for-later-joiners.md) | Open |
+| 4 | [A joiner was blamed for lacking a declared edit](joiner-is-blamed-for-an-edit.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
 | 4 | [A refused pull could give a reason that held only by chance](refused-pull-gives-a-chance-reason.md) | Fixed |
 | 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Fixed |
@@ -372,6 +377,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A wrong declaration of parts costs a joiner three pulls](healed-group-leaves-a-worker-out.md) | Open |
 | 4 | [After any excuse, the simulator's judge no longer checked the repairs of parts](judge-excuses-every-later-part-repair.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
+| 4 | [Edits that come faster than a pull keep joiners out](frequent-edits-keep-joiners-out.md) | Open |
 | 4 | [Huge pages were taken to have 2 MiB](huge-pages-of-512-mib.md) | Fixed |
 | 4 | [Joiners under a small budget waited 10 s for each other](joiners-wait-for-each-others-room.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
@@ -701,6 +707,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [With 10,000 revocations, every join takes 4 to 10 s](long-revocation-list-slows-joins.md) | Open |
 | 4 | [With long steps, a twin ended the sound member](twin-ends-the-incumbent-in-a-long-step.md) | Fixed |
+| 4 | [Without a sampler, a drain waits for a dead worker that has been restarted](drain-waits-for-a-restarted-worker.md) | Open |
 | 4 | [`cert install` replaced a valid certificate with an expired one](expired-answer-replaces-a-certificate.md) | Fixed |
 | 4 | [`doctor` ignored the donors that a join would find](doctor-ignores-discovered-donors.md) | Fixed |
 | 4 | [`handover` refused if a member had died since its question](death-at-the-prompt-stops-a-handover.md) | Fixed |
