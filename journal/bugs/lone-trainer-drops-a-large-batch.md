@@ -9,7 +9,7 @@ Subject: Training. Rank 1. Fixed.
 **Cause.** [The screening of a lone trainer](lone-trainer-without-a-sampler-is-not-screened.md) knew only the offer's size, and took a large one for a fault unless the next was as large.
 
 **Fix.** The trainer has the fact that a sampler gets by dealing the batches again: whether their gradients explain the offer. Its claim says how many times the median of the last 32 gradients the largest one was.
-Among `n` steps, one of `r` times the usual size allows an offer of `r / √n` times the usual limit. A flipped weight or a spoiled optimizer has no such gradient, and is dropped as before.
+Among `n` steps, one of `r` times the usual size allows an offer of `r / √n` times the usual limit, and [several such steps add up](lone-trainer-drops-a-run-of-large-batches.md). A flipped weight or a spoiled optimizer has no such gradient, and is dropped as before.
 So is any offer beside a rate that has jumped eightfold, or beside a gradient of over 512 times the usual size.
 
 That bound cannot be avoided. A gradient of 60 times the usual size must count and one of 50,000 times must not, and the two runs differ in nothing but that factor.

@@ -1,9 +1,11 @@
 """The only trainer of a run that has had several is compared with the run's last rounds."""
 
+import numpy as np
 import pytest
 
+from swarmfill.outer.excuses import Excuse, Excuses
 from swarmfill.outer.judging import judge
-from swarmfill.outer.screening import Claim, Memory, Offered
+from swarmfill.outer.screening import Claim, History, Memory, Offered
 from tests.outer.lockstep import Lockstep
 from tests.outer.tallies import SQUARES
 
@@ -206,3 +208,60 @@ def test_a_large_step_that_its_gradient_does_not_explain_stays_out(schedule):
     group = Unsampled(*schedule)
     group.gradient_and_rate = lambda _: (1, 1)
     assert max(group.squares_added(lambda step: 400 if step == 2 else 1, rounds=4)) < 1000
+
+
+@pytest.mark.parametrize("schedule", [(4, 12, 1), (1, 48, 1), (2, 250, 1), (1, 500, 1)], ids=str)
+@pytest.mark.parametrize("factor", [12, 20, 400])
+@pytest.mark.parametrize("first", [3, 30, 480])
+def test_without_a_sampler_a_lasting_rise_of_the_gradients_loses_nothing(schedule, factor, first):
+    group = Unsampled(*schedule)
+    rounds = 2 + first // group.state.schedule.inner_steps
+    group.squares_added(lambda step: factor if step >= first else 1, rounds)
+    trained = group.players["a"].trained
+    group.squares_added(lambda _: factor, rounds=2)
+    assert not trained & ~group.in_every_weight()
+
+
+class Claimant:
+    """A survivor with SGD and one part, whose gradients are vectors."""
+
+    def __init__(self, steps):
+        self.steps, self.history, self.excuses = steps, History(), Excuses()
+        self.memory, self.usual = Memory.of(1), np.eye(steps)
+        assert all(self.counts(self.usual, names) for names in ["ab"] * 3 + ["a"] * 3)
+
+    def counts(self, gradients, names="a", size=None):
+        excuse = Excuse()
+        for norm in np.linalg.norm(gradients, axis=1).tolist():
+            excuse = excuse.plus(self.excuses.of_step(None, norm, 1.0))
+        offer = Offered(size or float(np.linalg.norm(gradients.sum(0))), self.steps)
+        claim = self.history.claim(0, offer, excuse.size, excuse.steep)._replace(sent=True)
+        screening = judge(self.memory, 0, dict.fromkeys(names, claim), dealt=False)
+        self.memory = screening.memory.among(names)
+        if not screening.held:
+            self.history.counted(0, offer.size, vouched=False)
+        return not screening.held
+
+
+@pytest.mark.parametrize("steps", [48, 500, 2000])
+@pytest.mark.parametrize("factor", [1, 5, 20, 500])
+@pytest.mark.parametrize("first", [0.0, 0.5, 0.95])
+def test_sound_batches_that_all_point_one_way_count(steps, factor, first):
+    trainer = Claimant(steps)
+    gradients = trainer.usual.copy()
+    gradients[int(first * steps) :] = factor * gradients[0]
+    assert trainer.counts(gradients) and trainer.counts(factor * trainer.usual[[0] * steps])
+
+
+@pytest.mark.parametrize("steps", [48, 500])
+def test_gradients_of_uneven_sizes_excuse_little_more_than_their_sum(steps):
+    trainer = Claimant(steps)
+    gradients = trainer.usual * np.resize([1, 1, 1, 5], steps)
+    assert all(trainer.counts(gradients) for _ in range(3))
+    assert not trainer.counts(gradients, size=2 * gradients.sum())
+
+
+def test_a_slow_explosion_of_the_gradients_stays_out():
+    """No gradient is far over the median of the last few."""
+    trainer = Claimant(500)
+    assert not trainer.counts(trainer.usual * np.geomspace(1, 50_000, 500))

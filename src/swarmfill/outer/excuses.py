@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import operator
 import statistics
 from collections import deque
 from typing import NamedTuple
@@ -10,13 +11,17 @@ from typing import NamedTuple
 from swarmfill.data import quarantine
 from swarmfill.data.spans import Span
 from swarmfill.outer.screening import FACTOR, RECENT_STEPS
+from swarmfill.outer.steepness import STEEPEST, Gradients
 
 _REMEMBERED = 4096
-_STEEPEST = FACTOR**3
-"""A gradient of more times the usual size passes for a fault, and explains nothing."""
+SUMMED = 2
+"""So many of an `Excuse`'s fields are sums over its steps. Of the others it has the largest."""
 
 
 class Excuse(NamedTuple):
+    gradients: float = 0.0
+    norms: float = 0.0
+    """How many gradients came from no dealt batch, and the sum of their norms."""
     mark: float = 0.0
     """The largest offer that was held back from any of these steps' batches."""
     marked_norm: float = 0.0
@@ -26,7 +31,8 @@ class Excuse(NamedTuple):
     """How many times the usual size a gradient had. It is infinite beside a sign of a fault."""
 
     def plus(self, other: Excuse) -> Excuse:
-        return Excuse(*map(max, self, other))
+        sums = map(operator.add, self[:SUMMED], other[:SUMMED])
+        return Excuse(*sums, *map(max, self[SUMMED:], other[SUMMED:]))
 
     @property
     def size(self) -> float:
@@ -34,9 +40,10 @@ class Excuse(NamedTuple):
         return self.mark if self.other_norm <= FACTOR * self.marked_norm else 0.0
 
     @property
-    def steep(self) -> int:
-        """As `Claim.steep`."""
-        return round(self.steepness) if self.steepness <= _STEEPEST else 0
+    def steep(self) -> Gradients:
+        if not (self.gradients and self.steepness <= STEEPEST):
+            return Gradients()
+        return Gradients(self.norms / self.gradients, self.other_norm, self.steepness)
 
 
 class Excuses:
@@ -50,13 +57,15 @@ class Excuses:
 
     def of_step(self, batch: Span | None, gradient_norm: float, rate: float) -> Excuse:
         if not batch:
-            return Excuse(other_norm=gradient_norm, steepness=self._steepness(gradient_norm, rate))
+            if not (steepness := self._steepness(gradient_norm, rate)):
+                return Excuse(other_norm=gradient_norm)
+            return Excuse(1, gradient_norm, other_norm=gradient_norm, steepness=steepness)
         if not (mark := quarantine.held_size(batch)):
             return Excuse(other_norm=gradient_norm)
         if batch.start in self._checked:
-            return Excuse(mark, math.inf)
+            return Excuse(mark=mark, marked_norm=math.inf)
         self._checked.append(batch.start)
-        return Excuse(mark, gradient_norm)
+        return Excuse(mark=mark, marked_norm=gradient_norm)
 
     def _steepness(self, norm: float, rate: float) -> float:
         """Of all recent steps, since an optimizer's momentum carries them into this one."""

@@ -8,6 +8,9 @@ from typing import NamedTuple
 
 from swarmfill.state.codec import Listed
 
+FACTOR = 8
+"""An offer may be so many times the median. The journal has what sound and wild ones reach."""
+
 
 class Offered(NamedTuple):
     """One offer's size, and the inner steps with a gradient that it holds."""

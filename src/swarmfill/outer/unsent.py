@@ -6,18 +6,18 @@ import copy
 
 import numpy as np
 
-from swarmfill.outer.excuses import Excuse
+from swarmfill.outer.excuses import SUMMED, Excuse
 from swarmfill.outer.offers import Work
 
-_SUMS = 4
-"""So many rows are added up, as in `Work.plus`. The others hold the largest `Excuse`."""
+_SUMS = 4 + SUMMED
+"""So many rows are added up, as in `Work.plus`. The others hold the largest values."""
 
 
 class Unsent:
     """By part, the steps that are in the model and in no copy."""
 
     def __init__(self, parts: int) -> None:
-        self._table = np.zeros((_SUMS + len(Excuse._fields), parts))
+        self._table = np.zeros((len(_column(Work())), parts))
 
     def __bool__(self) -> bool:
         return bool(self._table[0].any())
