@@ -14,6 +14,6 @@ first save, or a loss while the founder waits for its `founders`.
 
 **Fix.** The sampler's state records the count that its last skip asked for. A closed job that restores by itself skips if the checkpoint has another. It could not tell a second skip of the same count from the first, so a restore that `found` orders refuses that by name, and leaves `found` in place.
 
-**Cost.** If a closed job has the argument and was never ordered to skip, its first restore by itself skips once. That is logged and counted, and going back to the checkpoint before the spike undoes it.
+**Cost.** If a closed job has the argument and was never ordered to skip, its first restore by itself skips once. That is logged and counted, and going back to the checkpoint before the spike undoes it. A checkpoint of 81ce9419 [has no such record](closed-job-repeats-an-old-skip.md).
 
 **Tests.** In `tests/torch/connectors/test_lengths.py`, `test_nor_does_it_forget_one_that_nobody_has_saved_yet` and `test_so_it_refuses_a_second_skip_that_it_could_not_tell_from_the_first`.

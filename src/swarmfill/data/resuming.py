@@ -66,7 +66,7 @@ def _empty_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "skipped_in": {},  # By source, those that failed there.
         "untried": "",  # By slot, the last epoch whose samples may be untried, if not 0.
         "lead": 0,  # The most batches that all leases have had room for.
-        "last_skip": 0,  # The count that the latest restore with a skip asked for.
+        "last_skip": 0,  # The count that the latest restore with a skip asked for. See `migrated`.
         "passed_over": 0,  # How many samples restores have skipped.
     }
 
@@ -79,8 +79,14 @@ def copied(state: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
-    """A copy in today's form."""
+    """A copy in today's form.
+
+    If it has no record of its last skip, `last_skip` is the negative of the most that this can
+    have asked for.
+    """
     state = _migrated(saved, seed)
+    if "last_skip" not in saved:
+        state["last_skip"] = -state["passed_over"]
     if "lead" not in saved:
         counts = ledger.Ledger(state).counts_ahead()
         state["lead"] = len(counts) * max(counts.values(), default=0)
@@ -90,7 +96,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
 def _migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     if "catalog" in saved:
         later = {"parts": [], "reserves": "", "reserved": [], "skipped_in": {}}
-        return later | {"untried": "", "last_skip": 0} | dormant.none() | copied(saved)
+        return later | {"untried": ""} | dormant.none() | copied(saved)
     if "quarantine" in saved:
         kept = {name: each for name, each in copied(saved).items() if name not in _REPLACED}
         return (

@@ -303,13 +303,14 @@ class Sampler:
 
     def resumed(self, saved: Mapping[str, Any], skip: int = 0) -> dict[str, Any]:
         """Returns the state that continues from `saved` under this sampler's settings."""
-        if skip and skip == saved.get("last_skip"):
-            if self.same_skip == "refuse":
-                raise ConfigError(
-                    f"The saved run has already had skip_samples={skip}. Nothing was loaded. "
-                    f"Leave the argument out, or skip {skip + 1} if this is another spike."
-                )
-            skip = 0 if self.same_skip == "omit" else skip
+        last = resuming.migrated(saved, self._settings["seed"])["last_skip"] if skip else 0
+        if self.same_skip == "refuse" and 0 < skip == last:
+            raise ConfigError(
+                f"The saved run has already had skip_samples={skip}. Nothing was loaded. "
+                f"Leave the argument out, or skip {skip + 1} if this is another spike."
+            )
+        if self.same_skip == "omit" and (skip == last or skip <= -last):
+            skip = 0
         return resuming.resumed(saved, self._settings, self._appended, skip)
 
     def _asked_for(self, inner_step: int | None) -> int:
