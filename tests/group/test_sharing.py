@@ -175,3 +175,28 @@ def test_a_large_crowd_outlives_all_that_fetch_for_it():
     crowd.play(8)
     assert crowd.play(2) < 2.5
     crowd.require_all_right()
+
+
+@pytest.mark.parametrize(("count", "open_count"), [(10, 0), (17, 0), (17, 5), (20, 0)])
+def test_learners_that_cannot_be_dialled_cost_each_other_one_wait(count, open_count):
+    def carried(name, send):
+        is_cut = name in crowd.learners and send.address in crowd.learners[open_count:]
+        return None if is_cut else send
+
+    crowd = Crowd(count, 100_000)
+    crowd.uplink.bytes_per_s, crowd.carried = 100 * crowd.needed, carried
+    crowd.play(4)
+    for _ in range(8):
+        crowd.play(1)
+        crowd.require_all_right()
+
+
+def test_they_share_once_they_can():
+    crowd = Crowd(9, 100_000)
+    crowd.uplink.bytes_per_s = 100 * crowd.needed
+    crowd.carried = lambda name, send: None if name[0] == send.address[0] == "k" else send
+    crowd.play(4)
+    crowd.carried = lambda _, send: send
+    crowd.play(2)
+    assert crowd.play(2) < 1.2
+    crowd.require_all_right()

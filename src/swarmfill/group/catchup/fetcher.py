@@ -102,6 +102,7 @@ class Fetcher:
         """By peer: the record of which it last sent a slice."""
         self._pinged_at: dict[str, float] = {}
         """By peer: when the oldest ping that it has yet to answer was sent."""
+        self._called_at = -math.inf
         self._held: dict[tuple[str, Fetch], float] = {}
         """The peers' requests for slices that have yet to come here, and when each was made."""
 
@@ -137,6 +138,7 @@ class Fetcher:
     def take_slice(self, peer: Peer, answer: Slice, payload: Payload) -> None:
         supplier = self._suppliers.get(peer.address)
         now = self._context.clock.now
+        self.sharers.met.add(peer.address)
         if not supplier or not (order := supplier.answered(answer, len(payload), now)):
             self._take_from_peer(peer.address, answer, payload)
             return
@@ -207,6 +209,7 @@ class Fetcher:
         downloads = self._in_progress()[:most]
         if downloads:
             self._chase(downloads[0])
+            self._call_strangers(downloads[0].record.index)
         for download in downloads:
             self._share(download)
         for place, download in enumerate(downloads):
@@ -354,6 +357,13 @@ class Fetcher:
             if is_silent or straggles or now - max(asked_at, download.oldest_since) > _HOLD_S:
                 self._pinged_at.pop(address, None)
                 self.sharers.was_late(address)
+
+    def _call_strangers(self, index: int) -> None:
+        context = self._context
+        if context.clock.now - self._called_at > _SILENCE_S:
+            self._called_at = context.clock.now
+            for address in sorted(self.sharers.strangers):
+                context.send(context.peers.at(address), Fetch(index, 0, 0))
 
     def _take_from_peer(self, address: str, answer: Slice, payload: Payload) -> None:
         """A late answer is still welcome, unless the members have been asked meanwhile."""

@@ -40,6 +40,10 @@ class Sharers:
         """By slice: the peers that come before this learner."""
         self._rests: dict[str, tuple[float, float]] = {}
         """Of each peer that has been late: until when it is not asked, and for how long that is."""
+        self.met: set[str] = set()
+        """The peers that have ever answered."""
+        self._is_wary = False
+        """One has been late that never did. Behind NAT none can, and a wait for each adds up."""
 
     def replace(self, addresses: Iterable[str], far: Iterable[str] = ()) -> None:
         new = frozenset(addresses) - {self._context.me.address}, frozenset(far)
@@ -50,6 +54,11 @@ class Sharers:
     @property
     def is_crowd(self) -> bool:
         return len(self.addresses) > _STAR_PEERS
+
+    @property
+    def strangers(self) -> frozenset[str]:
+        """The peers that are asked for nothing until they have answered a ping."""
+        return self._star - self.met if self._is_wary else frozenset()
 
     def _take_place(self) -> None:
         own, self._star, self.neighbors = self._context.me.address, self.addresses, []
@@ -96,10 +105,13 @@ class Sharers:
             self.is_crowd and address not in self._star
         ):
             return False
+        if self._is_wary and address not in self.met:
+            return False
         return self._context.clock.now >= self._rests.get(address, (-math.inf, 0.0))[0]
 
     def was_late(self, address: str) -> None:
         """Each rest is twice as long as the last."""
+        self._is_wary |= address not in self.met
         until, rest_s = self._rests.get(address, (-math.inf, _FIRST_REST_S / 2))
         if (now := self._context.clock.now) >= until:
             rest_s = min(2 * rest_s, _LONGEST_REST_S)
