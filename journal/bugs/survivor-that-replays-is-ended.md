@@ -9,8 +9,10 @@ which said that it had been out of reach. So `recover` found no survivor, and th
 
 **Cause.** [The look at the checkpoint](own-loop-ignores-the-others-last-save.md) compared it with the step that the trainer had applied, 30 s into a longer replay.
 
-**Fix.** It compares it with the last step that the worker holds, applied or not. Updates come before the news of a stall, so the trainer has them all by then. Those that follow a gap do not count, since it cannot apply them.
+**Fix.** The sidecar knows the last step that the worker holds. It calls the worker deserted only once the trainer has applied that one, so the look begins after the replay.
 
-**Cost.** None. If a look falls into the very last `apply` and the checkpoint has that step, the worker still ends, and no step is lost.
+A first fix counted the updates in the trainer's queue. That missed those which the sidecar holds back beyond the backlog's cap.
 
-**Test.** `tests/worker/test_desertion.py::test_the_steps_that_it_has_yet_to_apply_count_as_its_own`
+**Cost.** A worker that really is behind the checkpoint ends only after its replay, and logs the stall a second time.
+
+**Test.** `tests/group/test_deserted.py`

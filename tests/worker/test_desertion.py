@@ -1,22 +1,16 @@
 """A worker that wakes after the others have saved a later step and left does not wait for them."""
 
-import contextlib
 import os
 import signal
-import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill.group import events
 from swarmfill.net.authority import throwaway_run
 from swarmfill.start import calls
 from swarmfill.worker.driving import desertion
-from swarmfill.worker.life import Life
 from tests.ports import free_address
 from tests.worker.rescue_files import folder as folder
 from tests.worker.rescue_files import rescue_files
@@ -57,33 +51,3 @@ def test_a_worker_that_was_paused_while_the_others_left_ends(tmp_path, folder, m
     with pytest.raises(swarmfill.WorkerClosed, match=f"have saved step {founder.step} in"):
         sleeper.result()
     assert rescue_files(folder) or knows == "by its own save"
-
-
-@pytest.mark.parametrize(
-    ("unapplied", "ends"),
-    [
-        (range(11, 181), False),
-        (range(12, 181), False),
-        (range(12, 141), False),
-        (range(11, 140), True),
-        (range(120, 181), True),
-        ((), True),
-    ],
-    ids=["later", "while it applies one", "up to the saved", "too few", "after a gap", "none"],
-)
-def test_the_steps_that_it_has_yet_to_apply_count_as_its_own(monkeypatch, unapplied, ends):
-    def header(_place):
-        looks.release()
-        return SimpleNamespace(run=life.run, step=140)
-
-    life, looks, failures = Life(), threading.Semaphore(0), []
-    stall = events.Stalled("the majority is gone", "majority", is_deserted=True)
-    life.step, life.run = 10, b"run"
-    life.news += [*(events.Stepped(at, ("a",), False, 1.0, b"", ()) for at in unapplied), stall]
-    monkeypatch.setattr(desertion, "LOOK_S", 0.001)
-    monkeypatch.setattr(desertion.checkpoint, "header", header)
-    watch = desertion.Desertion(life, lambda error: (failures.append(error), looks.release()))
-    with contextlib.closing(watch):
-        watch.note(stall, Path("checkpoint"))
-        assert looks.acquire(timeout=60) and looks.acquire(timeout=60)
-    assert bool(failures) == ends

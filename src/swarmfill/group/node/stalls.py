@@ -128,7 +128,9 @@ class Stalls:
         if now - (self.inquorate_since or now) > _STALL_S:
             others = (view.members[name] for name in view.voters if name != context.me.name)
             stall = self._stopped("majority", _lost_majority(context))
-            return replace(stall, is_deserted=all(map(context.peers.gone, others)))
+            # A trainer that has steps left to apply may yet pass the others' last checkpoint.
+            is_deserted = not self.is_trainer_behind and all(map(context.peers.gone, others))
+            return replace(stall, is_deserted=is_deserted)
         if view.is_inherited and context.member and self.is_trainer_behind:
             reason = f"the run was left to {context.me.name}, whose trainer has yet to catch up"
             return self._stopped("stranded", f"{reason}. Stop that worker if it hangs for good")

@@ -43,17 +43,11 @@ class Desertion:
         life = self._life
         while not is_over.wait(LOOK_S):
             with contextlib.suppress(OSError, ValueError, SwarmfillError):
-                last, held = checkpoint.header(place), _last_held(life)
-                if last.run == life.run and last.step > held and not is_over.is_set():
+                last = checkpoint.header(place)
+                if last.run == life.run and last.step > life.step and not is_over.is_set():
                     error = WorkerClosed(
                         f"The others have left while this worker was out of reach at step "
-                        f"{held}. They have saved step {last.step} in {place}."
+                        f"{life.step}. They have saved step {last.step} in {place}."
                     )
                     self._fail(error)
                     return
-
-
-def _last_held(life: Life) -> int:
-    """The step that its unread updates lead to. The trainer may be applying one more meanwhile."""
-    unread = [each.step for each in life.news.copy() if isinstance(each, events.Stepped)]
-    return max(life.step, *unread) if unread and unread[0] <= life.step + 2 else life.step
