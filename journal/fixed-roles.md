@@ -28,6 +28,7 @@ They hold for sums that draw on deposits. A sum that trainers wait for has one s
 
 1. **A deal is fixed.** It names the owners, shares and routes of a range of slots. A plan carries up to three earlier deals beside its own, each with the slot at which it stops (`StripePlan.earlier`).
 2. **A new deal begins with the first slot that is not open.** The open ones are those of this step, as many again, and four more. So nobody can have begun it, and no member has to be asked.
+   Only an owner that [cannot even send its offers](bugs/thin-owner-keeps-its-open-slots.md) loses the open slots too.
 3. **A further contributor begins there too,** whether it is new or comes back from a rest. Receivers may come and go at any time.
 4. **A new leader goes on with the open slots,** if it has followed the last plan.
 5. **The judge acts on the future.** After each step, `leader/judge.py` adds up how long the steps have waited for each member. That counts only while the trainers have no slack left and the backlog is not being repaid.
@@ -57,6 +58,7 @@ The deals add little to the pace beside stops, at most from 0.75 to 0.77. An own
 | Traffic between regions beside `noisy` machines, in updates for each sync | 10.5 | 6.3 |
 | ... the median lag, in steps | 21 | 8 to 11 |
 | The highest lag beside one machine that stops and goes | 13 | 17 |
+| ... and beside 30 slow links among 160, and then a death. Nobody waited. | 10 | 33 |
 
 [On 160 machines](pacing-on-machines.md) the calm pace is the same, and more offers count beside slow links, for more waiting. Longer steps and more open slots take up to 2 GB more memory there.
 A step of eleven syncs beside slow links can take 7 to 8 s.

@@ -181,6 +181,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A thin uplink could fail to learn that it was thin](thin-uplink-is-excused.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
+| 4 | [An owner whose uplink had become thin kept its open slots](thin-owner-keeps-its-open-slots.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
 | 4 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
 | 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |

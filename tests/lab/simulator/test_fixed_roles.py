@@ -15,6 +15,7 @@ from swarmfill.group.leader.lookahead import Lookahead
 from swarmfill.group.messages import StripePlan
 from swarmfill.lab.simulator.model import Host
 from tests.group.damage import damaged
+from tests.lab.simulator import own_work
 from tests.lab.simulator.staging import assert_needs_its_rule, run_briskly_until, view
 
 
@@ -130,3 +131,14 @@ def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeyp
     for before, plan in itertools.pairwise(last):
         after[before.series[0] == before.round].append(len(plan.slots))
     assert max(after[True]) <= 5 < max(after[False])
+
+
+def test_the_open_slots_of_an_owner_that_cannot_even_send_its_offers_are_summed_again():
+    def story():
+        with own_work.run("abcd" * 4, 36_000_000, overlap=33) as world:
+            world.timeline.run(0.2)
+            hit = own_work.costs_only_its_own_work(world, "thin-uplink")
+            lags = (lag for n in world.workers.keys() - hit for _, lag in world.workers[n].lags)
+            assert max(lags) < 20
+
+    assert_needs_its_rule(story, Lookahead, "_lingers", lambda *_: False)

@@ -8,7 +8,7 @@ See journal/sums-ahead-of-the-log.md and journal/fixed-roles.md.
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -113,17 +113,26 @@ class Lookahead:
         earlier = self._last[0].earlier if self._last else ()
         return sum(deal.stop > self.first_slot for deal in earlier) < MAX_DEALS
 
-    def placed(self, plan: StripePlan) -> StripePlan:
-        """The plan with its slots."""
+    def placed(self, plan: StripePlan, thin: Collection[str] = ()) -> StripePlan:
+        """The plan with its slots. The `thin` cannot even send their offers at the syncs' pace."""
         if not plan.offer_bytes:
             self._last = None
             return plan
         ahead = _slots_ahead(plan.offer_bytes, plan.length // plan.offer_bytes) * plan.is_hopeful
         plan = replace(plan, first_slot=self.first_slot, ahead=ahead)
         if self._last and self._follows(plan, self._last[0]):
-            plan = self._continued(plan, *self._last) or plan
+            continued = self._continued(plan, *self._last)
+            plan = continued if continued and not self._lingers(continued, thin) else plan
         self._last, self._ended_at = (plan, self._context.view), None
         return plan
+
+    def _lingers(self, plan: StripePlan, names: Collection[str]) -> bool:
+        """Whether one of those owns only in open slots, which are then quicker to sum again."""
+        if not (names and plan.earlier):
+            return False
+        view = self._context.view
+        former = stripes.owners(view, plan).keys() - stripes.layout(view, plan).owners.keys()
+        return not former.isdisjoint(names)
 
     def _follows(self, plan: StripePlan, last: StripePlan) -> bool:
         if not plan.is_hopeful or plan.fresh or any(plan.renewed):
