@@ -699,6 +699,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A starved joiner's refusal blames the MTU](starved-joiner-blames-the-mtu.md) | Fixed |
 | 4 | [A variable with a byte that is not UTF-8 raised a bare error](undecodable-setting-raises-a-bare-error.md) | Fixed |
 | 4 | [A worker that left by `interrupt` was listed as killed](interrupted-worker-is-listed-as-killed.md) | Fixed |
+| 4 | [Each new leader began the limit of `--drain` again](new-leader-restarts-the-drain.md) | Fixed |
 | 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Fixed |
 | 4 | [The Kubernetes upgrade waited for pods that nothing deletes, and reset the fleet's size](kubernetes-upgrade-waits-and-resets.md) | Fixed |
 | 4 | [The Slurm script gave a worker one core, and the image had no compiler for Triton](recipes-starve-a-gpu-node.md) | Fixed |
@@ -793,10 +794,12 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
 | 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Without a sampler, a handover lost the steps of a worker that was paused in its drain](drain-drops-a-late-workers-steps.md) | Fixed |
+| 1 | [Without a sampler, a lone trainer dropped a stretch of large batches with the steps around it](lone-trainer-drops-a-run-of-large-batches.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer dropped each large batch with the steps around it](lone-trainer-drops-a-large-batch.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer's wild step reached the synced weights](lone-trainer-without-a-sampler-is-not-screened.md) | Fixed |
 | 1 | [Without a sampler, a repair drops the damaged part's unsent steps, and under plain DiLoCo the round's](repair-drops-some-unsent-work.md) | Open |
 | 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
+| 1 | [Without a sampler, a thin uplink never drained](thin-uplink-never-drains.md) | Fixed |
 | 1 | [Without a sampler, a worker that is away for a whole drain loses its unsent steps](absent-workers-steps-miss-a-handover.md) | Open |
 | 1 | [Without a sampler, a worker that leaves in order takes its unsent steps with it](leaver-keeps-its-steps.md) | Open |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
@@ -1012,6 +1015,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A source that was opened to other labs waited for its old lab for ever](opened-source-waits-for-its-old-lab.md) | Fixed |
 | 3 | [A streaming joiner of a large model missed syncs as fast as it caught up with them](joiner-chases-missed-syncs.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
+| 3 | [A survivor that held the last steps was ended while it applied them](survivor-that-replays-is-ended.md) | Fixed |
 | 3 | [A worker in a loop of its own waited for ever beside the others' last checkpoint](own-loop-ignores-the-others-last-save.md) | Fixed |
 | 3 | [A worker that knows of no checkpoint waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
@@ -1197,6 +1201,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
 | 2 | [After a resume, a constant offset in `scheduler.step(count)` was ignored](schedulers-offset-is-not-seen-after-a-resume.md) | Fixed |
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
+| 2 | [After an upgrade, a closed job repeated the skip that 81ce9419 had made](closed-job-repeats-an-old-skip.md) | Fixed |
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that fetched ahead lost its last samples](lookahead-loses-samples.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |

@@ -285,6 +285,13 @@ def test_the_command_names_a_trainer_that_is_missing_at_the_end(fleet):
     assert f"Missing at the end: {gone}. Their unsent work is lost." in operator.communicate()[0]
 
 
+def test_the_command_says_when_the_drain_has_run_out(fleet):
+    for name in OLD:
+        (fleet.folder / name / "drains").touch()
+    start_carried(fleet)
+    assert "The drain took all of --drain." in start_handover(fleet, "--drain=1").communicate()[0]
+
+
 def test_instances_that_cannot_be_reached_need_holders_like_any_others(fleet, monkeypatch):
     async def without_instances(*arguments, survey=command.survey):
         return {at: each for at, each in (await survey(*arguments)).items() if each.name == "p"}

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import time
 from collections.abc import Collection, Mapping, Sequence
 
 import click
@@ -146,11 +147,14 @@ async def _hand_over(
     async with threads.tasks() as begin:
         keeping = Keeping(places if confirms else {}, credentials, run, begin)
         await keeping.until_asked()
+        began = time.monotonic()
         end = await _await_end([*places.values()], credentials, wire.HandOver(run, terms))
         click.echo(f"Run {run[:16]} has ended at step {end.step}.")
         if missing := [x for x in trainers if end.trainers is not None and x not in end.trainers]:
             fate = "lost" if terms.awaits_trainers else "trained again"
             click.echo(f"Missing at the end: {', '.join(missing)}. Their unsent work is {fate}.")
+        elif terms.awaits_trainers and time.monotonic() - began > terms.drain_s:
+            click.echo("The drain took all of --drain. Any work that was still unsent is lost.")
         said = "Each worker now saves and exits. Its release does not confirm that, so see its log."
         if confirms:
             said = await keeping.outcome(end.holders or terms.founders, _LAST_STEP_S)

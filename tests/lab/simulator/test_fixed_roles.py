@@ -113,8 +113,8 @@ def test_a_damaged_plan_with_several_deals_is_refused_or_can_be_followed():
 def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeypatch):
     placed, plans = Lookahead.placed, {}
 
-    def noting(self, plan):
-        plans.setdefault(plan.round, []).append(plan := placed(self, plan))
+    def noting(self, plan, thin):
+        plans.setdefault(plan.round, []).append(plan := placed(self, plan, thin))
         return plan
 
     monkeypatch.setattr(Lookahead, "placed", noting)

@@ -112,7 +112,8 @@ class Detours:
         regions = self._round({*others, *routes}).muted - self._round(others).muted
         share = sum(len(view.ranked.keys() & view.trees[r]) for r in regions) / len(view.ranked)
         has_pace = context.last_plan and context.last_plan[0].needed_rate
-        return 1 - share if share <= (1 / 3 if has_pace else 0) else 0.0
+        most = 1 / 3 if has_pace and not context.drains_own_work else 0
+        return 1 - share if share <= most else 0.0
 
     def is_leader_deaf(self) -> bool:
         """The total cannot reach this worker's region."""

@@ -26,7 +26,6 @@ class Closing:
     def __init__(self, context: Context, roots: RootCollector) -> None:
         self._context, self._roots = context, roots
         self._asked: Handover | None = None
-        self._draining_since: float | None = None
         self._edited_at = -1
 
     def ask(self, handover: Handover) -> None:
@@ -44,7 +43,6 @@ class Closing:
             self._edited_at = view.step
         asked = self._asked if self._asked and view.awaits(self._asked) else None
         if not (handover := view.handover):
-            self._draining_since = None
             return asked if view.started else None
         if handover.stage is Stage.ENDED:
             return None
@@ -54,9 +52,9 @@ class Closing:
         if not can_end or (asked and not asked.stage):
             return replace(handover, stage=Stage.NONE)
         if handover.stage is Stage.DRAINING:
-            self._draining_since = self._draining_since or now
             is_deserted = not (view.ranked or handover.awaits_trainers)
-            is_over = asked or is_deserted or now - self._draining_since > handover.drain_s
+            is_late = now - self._context.draining_since > handover.drain_s
+            is_over = asked or is_deserted or is_late
             return replace(handover, stage=Stage.DRAINED) if is_over else None
         heard = self._roots.root_reports() if carriers else {}
         live = [x for x in carriers if x in heard and not heard[x].disputes and x not in going]

@@ -152,7 +152,7 @@ class Latecomers:
                 self._rest(name, late_s[name], step.is_overlapped)
         return links
 
-    def after_step(self) -> dict[str, bool]:
+    def after_step(self, are_needed: bool = False) -> dict[str, bool]:
         """The view's next `slow_links`, after any step: the rests that are over have ended."""
         view, now = self._context.view, self._context.clock.now
         links, self._unrelayed_at = (
@@ -163,7 +163,7 @@ class Latecomers:
         for name in view.resting:
             record = self._records[name]
             record.rests_until = record.rests_until or now + least_s  # Another leader's.
-            is_over = now >= record.rests_until
+            is_over = are_needed or now >= record.rests_until
             if (is_over or record.stage < view.stage) and self._keeps_up(name):
                 links[name], record.rests_until = False, 0.0
                 record.served += 1
