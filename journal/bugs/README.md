@@ -797,6 +797,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Without a sampler, a lone trainer dropped a stretch of large batches with the steps around it](lone-trainer-drops-a-run-of-large-batches.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer dropped each large batch with the steps around it](lone-trainer-drops-a-large-batch.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer's wild step reached the synced weights](lone-trainer-without-a-sampler-is-not-screened.md) | Fixed |
+| 1 | [Without a sampler, a region with slow routes stayed muted in a drain](muted-region-never-drains.md) | Fixed |
 | 1 | [Without a sampler, a repair drops the damaged part's unsent steps, and under plain DiLoCo the round's](repair-drops-some-unsent-work.md) | Open |
 | 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
 | 1 | [Without a sampler, a thin uplink never drained](thin-uplink-never-drains.md) | Fixed |
@@ -1334,6 +1335,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [`doctor` took the worker on its own host for a measure of that host's links](doctor-measures-the-worker-beside-it.md) | Fixed |
 | 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
 | 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
+| 3 | [A crowd that could not dial itself took over a minute to join](crowd-behind-nat-is-starved-of-updates.md) | Fixed |
 | 3 | [A crowd's joiners dismissed their witnesses as far peers, and were refused](far-members-dismissed-as-peers.md) | Fixed |
 | 3 | [A hung standby could keep a joiner's orders for good](hung-standby-keeps-its-orders.md) | Fixed |
 | 3 | [A proposer whose link crawled held up a run of small updates, and was not named](slow-proposer-of-small-updates.md) | Fixed |
