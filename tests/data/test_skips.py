@@ -1,6 +1,8 @@
 """A skip passes over all that the saved run went on to train on, however that run went."""
 
 import random
+import re
+from pathlib import Path
 
 import pytest
 
@@ -68,6 +70,23 @@ def test_nor_does_any_crowd_if_the_count_is_of_dealt_samples(joiners, block):
     sampler.load_state_dict(sampler.resumed(saved, group.sampler.dealt - dealt))
     (later := RecordingLabs(sampler, SPEEDS)).run(200)
     assert later.seen and {*later.seen}.isdisjoint(group.seen)
+
+
+@pytest.mark.parametrize("before", [10, 25, 40])
+@pytest.mark.parametrize("length", [400, 10**6], ids=["all is dealt", "between refills"])
+def test_the_manuals_count_skips_a_spike_during_which_nothing_was_dealt(before, length):
+    manual = (Path(__file__).parents[2] / "docs/data.md").read_text()
+    (group := RecordingLabs(Sampler(length, 2), {"oslo/a": 1})).run(before)
+    while length == 400 and group.sampler.dealt < length:
+        group.run(1)
+    saved, dealt = group.sampler.state_dict(), group.sampler.dealt
+    group.run(3)
+    assert group.sampler.dealt == dealt
+    counts = {"dealt_at_the_checkpoint": dealt, "dealt_at_its_end": dealt}
+    skip = eval(re.search("^skip = (.*)", manual, re.MULTILINE)[1], counts)
+    (sampler := Sampler(length, 2)).load_state_dict(sampler.resumed(saved, skip))
+    (later := RecordingLabs(sampler, SPEEDS)).run(20)
+    assert {*later.seen}.isdisjoint(group.seen)
 
 
 def test_a_skip_past_a_step_of_the_ramp_lifts_no_ban():
