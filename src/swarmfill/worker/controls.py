@@ -58,6 +58,10 @@ class Controls:
         """How often this worker's state has been found wrong."""
         return self._engine.life.verification.mismatches
 
+    def is_intact(self) -> bool:
+        """Reads the state, to see whether it is as it was sealed, and in no dispute."""
+        return self._engine.is_intact()
+
     def members(self) -> Sequence[str]:
         """The other members' addresses."""
         return self._engine.sidecar.members()

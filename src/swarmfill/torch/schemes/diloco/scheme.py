@@ -23,6 +23,7 @@ from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Lender, staying
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer import buffers, momentum
+from swarmfill.outer.counted import Counted
 from swarmfill.outer.excuses import Excuse, Excuses
 from swarmfill.outer.judging import judge
 from swarmfill.outer.notes import notes_of
@@ -37,6 +38,7 @@ from swarmfill.torch.schemes.diloco.roll_call import Answer, closes, length
 from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, Round
 from swarmfill.torch.schemes.local import masks
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
+from swarmfill.torch.schemes.local.checksum import Checksum
 from swarmfill.torch.schemes.local.frozen import Frozen
 from swarmfill.torch.schemes.local.frozen_rows import FrozenRows
 from swarmfill.torch.schemes.local.inner import Inner
@@ -48,6 +50,7 @@ from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
+from swarmfill.worker.checking.blocks import digests_of
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +68,14 @@ class _Tally(NamedTuple):
     steps: int = 0
     """How many inner steps came before this round."""
     closing: bool = False
+
+
+class _Aside(NamedTuple):
+    """What a trainer had worked from when a reload began. See journal/work-through-a-pull.md."""
+
+    round: int
+    constants: dict[str, bytes]
+    """The digests of the frozen weights and the constant buffers."""
 
 
 class DiLoCo(LocalTraining[PlainSyncThread]):
@@ -142,9 +153,13 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
         self._began_in: int | None = 0
-        """The round whose masters the model was last given. None if its work must be dropped."""
+        """The round whose masters the model was last given. None if its work must be dropped, or
+        has been set aside."""
+        self._given = Checksum(())
+        """With no sampler, of those masters. Work is kept only if it can be measured from them."""
+        self._aside: _Aside | None = None
         self._missed: list[torch.Tensor] = []
-        """With no sampler, the masters from which a trainer began whose round ended without it."""
+        """Those masters, if the trainer's round has ended without it, or a reload has come."""
         self._kept: list[torch.Tensor] = []
         """That round's move. It goes back into the model with the trainer's next commit, so that
         all workers have equal weights between rounds."""
@@ -229,7 +244,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """Ends the round at once. After that round, every trainer knows of the handover."""
         is_in_time = not thread.over
         commit = self._finish_step(thread, used=False, draining=True)
-        return commit, is_in_time and not self._is_work_unsent
+        return commit, is_in_time and not (self._is_work_unsent or self._kept)
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -274,6 +289,10 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
     @_memory.setter
     def _memory(self, memory: Memory) -> None:
         self.state.notes["sizes"] = memory.plain()
+
+    @property
+    def _counted(self) -> Counted:
+        return Counted(self.state.notes.get("counted", b""))
 
     def _call_roll(self, update: Update, answers: Mapping[str, Answer]) -> None:
         closing = self._tally.closing or closes(answers)
@@ -322,6 +341,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
         self._keep_missed_work({*update.contributors, *spoiled, *screening.memory.held})
         applied = not screening.void and self._step_outer(update)
+        if applied and not self.sampler:
+            (counted := self._counted).note(tally.rounds, update.contributors)
+            self.state.notes["counted"] = counted.stored()
         if applied and self._averaged.group is not None:
             senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
             buffers.advance(self.state.notes, ALL, self._vector.counts, senders)
@@ -353,11 +375,15 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _keep_missed_work(self, judged: set[str]) -> None:
         """No sampler would deal those steps again, so they go out with the trainer's next round."""
-        is_its_round = self._sync_thread and self._began_in == self._tally.rounds - 1
-        has_work = is_its_round and self._weight and not self.sampler
-        if has_work and self._core.name not in judged:
-            masters = self._vector.params
-            self._missed = shortage.patiently(lambda: [each.detach().clone() for each in masters])
+        if not self._sync_thread or self.sampler:
+            return
+        if self._core.name in judged:
+            self._missed = []
+        elif self._weight and self._began_in == self._tally.rounds - 1:
+            self._missed = self._copy_masters()
+
+    def _copy_masters(self) -> list[torch.Tensor]:
+        return shortage.patiently(lambda: [each.detach().clone() for each in self._vector.params])
 
     def _step_outer(self, update: Update) -> bool:
         vector = self._vector
@@ -405,14 +431,45 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
     def _new_sync_thread(self, core: api.Worker) -> PlainSyncThread:
         self._group_step = core.step
+        self._weight, self._missed, self._aside = 0.0, [], None  # They are an earlier worker's.
 
         def standing() -> Round:
             lease = self._lender.lease(core.name) if self._lender else None
             done = bool(self.sampler and self.sampler.done)
             return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
 
-        settle, steps = self.state.complete, self._inner_steps
-        return PlainSyncThread(core, settle, steps, standing, self._restrain)
+        hooks = standing, self._restrain, self._set_aside, self._take_up
+        return PlainSyncThread(core, self.state.complete, self._inner_steps, *hooks)
+
+    def _set_aside(self, is_sound: bool) -> None:
+        """Makes the reload a round that has ended without this trainer."""
+        began_in, self._began_in = self._began_in, None
+        if began_in is None or self.sampler:
+            return
+        is_open = began_in == self._tally.rounds
+        if self._weight and (is_open or self._missed) and self._core.name not in self._memory.held:
+            self._aside = _Aside(began_in, self._constants())
+        if not (self._aside and is_sound and self._core.controls.is_intact()):
+            self._missed = []
+        elif is_open:
+            self._missed = self._copy_masters()
+
+    def _take_up(self) -> bool:
+        """The new state says whether the work has counted, and whether it was trained on damage.
+
+        If the old masters were damaged, a repair within the round has brought them back.
+        """
+        if not (aside := self._aside):
+            return False
+        has_counted = self._counted.has(name := self._core.name, aside.round)
+        if has_counted or name in self._memory.held or aside.constants != self._constants():
+            self._missed, self._aside = [], None
+        elif not self._missed and aside.round == self._tally.rounds and self._averaged.is_current:
+            self._missed = self._copy_masters()
+        return has_counted
+
+    def _constants(self) -> dict[str, bytes]:
+        return digests_of(self.state.capture(), self.state.constants)
 
     def _restrain(self, offer: Offer, limit: float) -> Offer:
         """Clips an offer to `limit`. A clipped offer counts for neither buffers nor loss."""
@@ -457,7 +514,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
 
         if end := thread.reach(left, resting, offer):
             reloaded = self._next_round(thread)
-            return Commit(self._step, used and end.used, end.contributors, reloaded)
+            used = used and (end.used or bool(self._kept))
+            return Commit(self._step, used, end.contributors, reloaded)
         self._step, self._share = self._step + counts, thread.share
         self._wind(self._step)
         return Commit(self._step, used, (), False)
@@ -488,11 +546,13 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         while True:
             round, end = thread.next_round()
             reloaded |= end.reloaded
-            if self._outdated:
+            if self._outdated and not self._missed:
                 self._take_load()
                 kept = False
-            elif self._held != round.steps:
-                kept = self._take_masters(self._missed)
+            elif self._outdated or self._held != round.steps:
+                kept = self._take_masters(may_keep=bool(self._missed))
+                if self._outdated:
+                    self._take_load(keeps_work=True)
             if end.renew:
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, thread.share, round.finished
@@ -516,15 +576,17 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return self._tally.steps
 
     def _restart(self) -> None:
-        self._take_masters([])
+        self._take_masters(may_keep=False)
 
-    def _take_masters(self, began_from: Sequence[torch.Tensor]) -> bool:
-        """Keeps how far the model has moved from any `began_from`. True if it has kept that."""
+    def _take_masters(self, may_keep: bool) -> bool:
+        """It `may_keep` how far the model has moved from `_missed`. True if it has kept that."""
         spoiled = self._done and self._inner.reset_if_spoiled()
-        if (keeps := bool(began_from) and not spoiled) and self.team:
+        if (keeps := may_keep and not spoiled) and self.team:
             self.team.gather()
         self._inner.begin_write()
         with self._lock:
+            began_from = self._missed
+            keeps = keeps and Checksum(began_from).matches(self._given)
             for at, param in enumerate(self._params.values()):
                 live = param.detach()
                 if keeps:
@@ -534,7 +596,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
                     move += self._kept[at] if self._kept else 0
                 live.copy_(self._vector.params[at].detach())
             self._kept = [*began_from] if keeps else []
-            self._missed, self._began_in = [], self._tally.rounds
+            self._given = Checksum(() if self.sampler else self._vector.params)
+            self._missed, self._aside, self._began_in = [], None, self._tally.rounds
             self._held = self._step = self._tally.steps
         if self.team:
             self.team.scatter()

@@ -66,6 +66,8 @@ class PlainSyncThread(SyncThread):
     """`standing` reads the state.
 
     `restrain` rewrites an offer's values as the last screening asks, given its limit or 0.
+    `set_aside` comes before each load of a reload, and is told whether the state is sound.
+    `take_up` comes after the last, and says whether the trainer's offer has counted meanwhile.
     """
 
     def __init__(
@@ -75,9 +77,11 @@ class PlainSyncThread(SyncThread):
         inner_steps: int,
         standing: Callable[[], Round],
         restrain: Callable[[Offer, float], Offer],
+        set_aside: Callable[[bool], None],
+        take_up: Callable[[], bool],
     ) -> None:
         super().__init__(core, settle)
-        self._restrain = restrain
+        self._restrain, self._set_aside, self._take_up = restrain, set_aside, take_up
         self._inner_steps, self._standing = inner_steps, standing
         self._timetable = Timetable(inner_steps, now := time.monotonic(), founding=core.ranked)
         self._timetable.stepped(now, timed=False)
@@ -204,17 +208,17 @@ class PlainSyncThread(SyncThread):
         self._end = earlier._replace(
             reloaded=earlier.reloaded or end.reloaded, renew=earlier.renew or end.renew
         )
-        self._forget()
-        self._left = self._length
+        self._offer, self._left = Offer(), self._length
         self._resting = self._stopped = self._sent = False
 
-    def _forget(self) -> None:
+    def _forget(self, is_sound: bool) -> None:
         self._offer = Offer()
+        self._set_aside(is_sound)
 
     def _reloaded(self) -> None:
         self._round = self._standing()
         self._timetable.round_ended(time.monotonic())
-        self._finish(End(reloaded=True))
+        self._finish(End(used=self._take_up(), reloaded=True))
 
     def _absent_s(self, now: float) -> float:
         return self._timetable.busy_s(now) if self._ends > 1 else 0.0

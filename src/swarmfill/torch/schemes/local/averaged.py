@@ -107,6 +107,11 @@ class Averaged:
     def group(self) -> Values | None:
         return buffers.stored(self._notes(), self.sizes)
 
+    @property
+    def is_current(self) -> bool:
+        """Whether the group's values are those that the model last got."""
+        return (group := self.group) is None or group.tobytes() == self._base.tobytes()
+
     def found(self) -> None:
         """The model's values become the group's. Restored ones may have more digits, and stay."""
         self.frozen.keep()

@@ -60,6 +60,8 @@ class SyncThread(ABC):
         """The trainer has left `resting` in the middle of a repair."""
         self._gave_up = False
         """Its last wait ended on a notice, so the worker leaves without another."""
+        self._mismatches = core.controls.mismatches
+        """As of before the present step."""
         self._failure: BaseException | None = None
         self._last_note = b""
         self._devices: Collection[devices.Device] = ()
@@ -185,7 +187,7 @@ class SyncThread(ABC):
             self._changed.wait_for(lambda: self._waiting or self._leaving)
             if self._leaving:
                 raise WorkerClosed("This worker has left the group.")
-            self._forget()
+            self._forget(is_sound=self._core.controls.mismatches == self._mismatches)
 
     def _after_revert(self) -> None:
         with self._changed:
@@ -199,6 +201,7 @@ class SyncThread(ABC):
                 self._has_helpers.set()
                 while self._await_turn():
                     self._commit()
+                    self._mismatches = self._core.controls.mismatches
                     self._settle()
                     if self._reloading:
                         devices.finish(self._devices)
@@ -255,8 +258,11 @@ class SyncThread(ABC):
         """Takes part in one step of the group. Unlike the others, it runs without the lock."""
 
     @abstractmethod
-    def _forget(self) -> None:
-        """The state is about to be replaced, so nothing that the trainer has prepared fits it."""
+    def _forget(self, is_sound: bool) -> None:
+        """The state is about to be replaced, so nothing that the trainer has prepared fits it.
+
+        It `is_sound` unless the group has found it wrong. Work on a wrong one is not worth keeping.
+        """
 
     @abstractmethod
     def _reloaded(self) -> None: ...

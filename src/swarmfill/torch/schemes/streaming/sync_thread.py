@@ -57,8 +57,6 @@ class StreamingSyncThread(SyncThread):
         self._consignor = Consignor(schedule, synced.offer_bytes, self._make, core.controls.deposit)
         self._depositor = Depositor(self._consignor, self._offers, self._changed, box)
         self._missed: list[int] = []
-        self._mismatches = core.controls.mismatches
-        """As of before the present step."""
         self._has_synced = False
         """The group's last step has carried offers, so that the next is likely to."""
         synced.take_memory = core.controls.take_memory
@@ -181,9 +179,7 @@ class StreamingSyncThread(SyncThread):
             self._box.applied(outcome)
             self._changed.notify_all()
 
-    def _forget(self) -> None:
-        """Work that was trained on a wrong state is not worth keeping."""
-        is_sound = self._core.controls.mismatches == self._mismatches
+    def _forget(self, is_sound: bool) -> None:
         self._box.forget(lambda offers: is_sound and self._synced.set_aside(offers))
 
     def _reloaded(self) -> None:
@@ -203,7 +199,6 @@ class StreamingSyncThread(SyncThread):
         with self._depositor.working:
             commit = self._prepare()
         commit()
-        self._mismatches = self._core.controls.mismatches
         with self._depositor.working:
             missed, self._missed = self._missed, []
             self._consignor.settle(self._box.news.syncs, missed, time.monotonic())
