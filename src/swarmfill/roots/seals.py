@@ -75,6 +75,8 @@ class Seals:
         self._scrub_at = self._patrol_at = 0.0
         self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
+        self._bad_blocks: dict[int, frozenset[int]] = {}
+        """By part group, the blocks that have failed a comparison of all its hashes."""
         self._void: set[int] = set()
         """The broken part groups that an update has written since, whose seals are wrong too."""
         self._unrepaired = False
@@ -121,6 +123,14 @@ class Seals:
     def damaged(self) -> bool:
         """Unlike `broken`, it holds all through a repair, and after one that has failed."""
         return bool(self._broken) or self._unrepaired
+
+    def bad_blocks(self, tensor: str) -> frozenset[int]:
+        """Where a `check` of the whole tensor has found damage, even if that has been written over
+        since. It is empty if that is not known."""
+        with self._lock:
+            if not (self._source and self.takes(tensor)):
+                return frozenset()
+            return self._bad_blocks.get(self._source.home(tensor)[0], frozenset())
 
     @property
     def is_exposed_damaged(self) -> bool:
@@ -186,6 +196,7 @@ class Seals:
                 self._broken.discard(part_group)
                 self._altered.discard(part_group)
                 self._void.discard(part_group)
+                self._bad_blocks.pop(part_group, None)
 
     @property
     def roots(self) -> dict[int, bytes]:
@@ -209,7 +220,7 @@ class Seals:
         with self._lock:
             self._unrepaired = self.damaged
             self._roots, self._hashes, self._checked_at = {}, {}, {}
-            self._written, self._broken, self._void = {}, set(), set()
+            self._written, self._broken, self._void, self._bad_blocks = {}, set(), set(), {}
             self._altered, self._edited, self._sealed_values = set(), set(), None
 
     def set_aside(self) -> Callable[[], None]:
@@ -218,13 +229,14 @@ class Seals:
         with self._lock:
             sealed = dict(self._roots), dict(self._hashes), dict(self._checked_at)
             broken, void, unrepaired = set(self._broken), set(self._void), self._unrepaired
-            edited, values = set(self._edited), self._sealed_values
+            edited, values, bad = set(self._edited), self._sealed_values, dict(self._bad_blocks)
 
         def put_back() -> None:
             with self._lock:
                 self._roots, self._hashes, self._checked_at = sealed
                 self._written, self._broken, self._unrepaired = {}, broken, unrepaired
                 self._void, self._edited, self._sealed_values = void, edited, values
+                self._bad_blocks = bad
 
         return put_back
 
@@ -339,6 +351,10 @@ class Seals:
         if hashes == self._hashes[part_group]:
             self._altered.discard(part_group)
         else:
+            found = differing_blocks(self._hashes[part_group], hashes)
+            self._bad_blocks[part_group] = frozenset(found).union(
+                self._bad_blocks.get(part_group, ())
+            )
             self._note_change(part_group)
 
     def _note_change(self, part_group: int) -> None:

@@ -9,14 +9,14 @@ import pytest
 import torch
 
 from swarmfill.group import events
-from swarmfill.group.exchange import KEPT_STEPS
+from swarmfill.group.log.store import CAP_BYTES
 from swarmfill.torch import DiLoCo
 from tests.torch import nodes
 from tests.torch.nodes import hear, tell
 from tests.torch.schemes.streaming import wait_for
 from tests.worker.crashes import sidecar_pid
 
-ROUND, PLACES = 8, 4096
+ROUND, LARGE = 8, 1 << 21
 
 pytestmark = pytest.mark.usefixtures("unhurried")
 
@@ -35,9 +35,9 @@ class Counter(torch.optim.Optimizer):
 
 
 class Model(torch.nn.Module):
-    def __init__(self):
+    def __init__(self, places):
         super().__init__()
-        self.weight = torch.nn.Parameter(torch.zeros(PLACES))
+        self.weight = torch.nn.Parameter(torch.zeros(places))
         self.frozen = torch.nn.Parameter(torch.ones(64), requires_grad=False)
         self.block = torch.nn.ModuleDict()
 
@@ -48,8 +48,8 @@ class Model(torch.nn.Module):
 class Trainer:
     """Each step that moves anything moves a weight of its own."""
 
-    def __init__(self, kind="plain"):
-        self.model, self.commits = nodes.spread(Model(), kind), []
+    def __init__(self, kind="plain", places=4096):
+        self.model, self.commits = nodes.spread(Model(places), kind), []
         optimizer = torch.optim.SGD([self.model.weight], 1.0)
         self.replica = DiLoCo(self.model, optimizer, inner_steps=ROUND, outer=Counter, probe=False)
 
@@ -64,18 +64,15 @@ class Trainer:
         while worker.name not in self.step(worker, 0.0).contributors:
             pass
 
-    def reload(self, worker):
-        while not self.step(worker, 0.0).reloaded:
-            pass
-
     @property
     def counts(self):
         with self.replica._lock:
-            return self.replica._vector.params[0].tolist()
+            (masters,) = self.replica._vector.params
+            return {at: masters[at].item() for at in masters.nonzero().flatten().tolist()}
 
 
 def once(steps):
-    return [1] * steps + [0] * (PLACES - steps)
+    return dict.fromkeys(range(steps), 1)
 
 
 def fall_behind(worker, source, when=lambda stepped: True, hears=False, before=bool):
@@ -191,7 +188,7 @@ def test_a_second_worker_keeps_nothing_of_the_first(configs):
         trainer.model.weight.data.fill_(-2.0)
         with trainer.replica.join(configs[1]) as worker:
             trainer.count(worker)
-            assert min(trainer.counts) == 0
+            assert trainer.counts == once(0)
 
 
 # On real processes.
@@ -199,13 +196,13 @@ def test_a_second_worker_keeps_nothing_of_the_first(configs):
 
 def stay(config, founds):
     """It trains only while the other is paused, so that the pause comes in that one's round."""
-    trainer = Trainer()
+    trainer = Trainer(places=LARGE)
     with (trainer.replica.found if founds else trainer.replica.join)(config) as worker:
         trainer.step(worker, 0.0)
         tell(f"{worker.name} is in")
         hear("paused")
-        last = worker.core.step + 3 * KEPT_STEPS
-        while worker.core.step < last:
+        last = worker.step + ROUND * (CAP_BYTES // (4 * LARGE) + 4)
+        while worker.step < last:  # The group then no longer has the updates that it has missed.
             trainer.step(worker, 0.0)
         tell(f"{worker.name} has passed")
         hear("done")
@@ -213,7 +210,7 @@ def stay(config, founds):
 
 
 def pause(config, kind, is_damaged):
-    trainer = Trainer(kind)
+    trainer = Trainer(kind, LARGE)
     with trainer.replica.join(config) as worker:
         trainer.count(worker)
         for _ in range(3):
@@ -226,10 +223,11 @@ def pause(config, kind, is_damaged):
                 tell("ready")
                 hear("resumed")
         hear("resumed")
-        trainer.reload(worker)
         trainer.count(worker)
         trainer.count(worker)
+        reloads = worker.statistics().reloads
     tell("done")
+    return reloads
 
 
 @pytest.mark.parametrize(
@@ -253,5 +251,5 @@ def test_a_pause_and_an_eviction_cost_no_sound_step(lab, kind, is_damaged):
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
     tell("resumed")
-    lab.results(b)
+    assert all(lab.results(b))
     assert lab.results(a) == lab.results(c) == [once(0 if is_damaged else 3)]

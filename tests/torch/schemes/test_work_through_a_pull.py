@@ -3,14 +3,15 @@
 import pytest
 import torch
 
+from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.group import events
 from swarmfill.torch import StreamingDiLoCo
 
 STEPS, PARTS = 12, 4
 
 
-def build(precision, values=256):
-    model = torch.nn.ParameterList([torch.zeros(PARTS, values)])
+def build(precision, values=256, dtype=torch.float32):
+    model = torch.nn.ParameterList([torch.zeros(PARTS, values, dtype=dtype)])
     options = {"inner_steps": 8, "parts": PARTS, "overlap": 1, "precision": precision}
     optimizer = torch.optim.SGD(model.parameters(), 1.0)
     return model, StreamingDiLoCo(model, optimizer, outer_momentum=0, **options)
@@ -86,6 +87,51 @@ def test_a_repair_costs_only_the_damaged_parts_work(configs, row):
     others = synced[[each for each in range(PARTS) if each != part]]
     assert torch.allclose(others, torch.full_like(others, len(commits)), atol=0.3)
     assert 0 < synced[part].min() <= synced[part].max() < len(commits) + 0.3
+
+
+@pytest.mark.parametrize(
+    "precision, dtype",
+    [(torch.float32,) * 2, (torch.bfloat16, torch.float32), (torch.float32, torch.bfloat16)],
+    ids=["float32", "narrow state", "narrow model"],
+)
+@pytest.mark.parametrize("row", [0, 1], ids=["weights", "momentum"])
+@pytest.mark.parametrize("found_by", ["_offer", "_step"])
+def test_a_repair_costs_only_the_damaged_blocks_work(configs, found_by, row, precision, dtype):
+    """Rows are no whole number of blocks, so a block of the momentum lies elsewhere in its row."""
+    length, place = (1 << 17) + 4096, 70_000
+    (_, founder), (model, replica) = (build(precision, length, dtype) for _ in "ab")
+    synced, flipped = replica._synced, []
+    unharmed = getattr(synced, found_by)
+
+    def damaging(*arguments):
+        part = synced.part(arguments[0]) if found_by == "_offer" else arguments[0]
+        if len(commits) >= STEPS and not (flipped or synced.copied):
+            flipped.append(part)
+            synced.tensors[synced.names[part]][row, place] = torch.nan
+        return unharmed(*arguments)
+
+    commits = []
+    setattr(synced, found_by, damaging)
+    with founder.found(configs[0]), replica.join(configs[1]) as worker:
+
+        def step(size):
+            (-size * model[0].sum()).backward()
+            return worker.commit()
+
+        while worker.name not in step(0.0).contributors:
+            pass
+        while not any(each.reloaded for each in commits):
+            commits.append(step(1.0))
+        counted = 0
+        while counted < 3 * PARTS:
+            counted += worker.name in step(0.0).contributors
+        (weights,) = replica.synced().values()
+    size = BLOCK_BYTES // precision.itemsize
+    start = (row * length + place) // size * size - row * length
+    lost = weights[flipped[0], start : start + size].float()
+    assert 0 < lost.min() <= lost.max() < len(commits) + 0.3
+    weights[flipped[0], start : start + size] = len(commits)
+    assert (weights.float() - len(commits)).abs().max() < 0.3
 
 
 def test_steps_of_a_model_that_was_given_the_damage_do_not_count(configs):

@@ -45,6 +45,7 @@ from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.screening import Memory
 from swarmfill.state import collector, restoring
 from swarmfill.torch.member import GaveUp, Used, Worker, sampler_entries
+from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
 from swarmfill.torch.schemes.local import masks
@@ -608,8 +609,14 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             if self._synced.missed[part] is None:
                 spare = self._reset(part, spare)
             else:
-                self._live.add(part, self._synced.take_missed(part))
+                live = self._read(part) if part in self._synced.holes else None
+                self._live.add(part, self._synced.take_missed(part, live))
                 self._synced.copied.add(part)
+
+    def _read(self, part: int) -> torch.Tensor:
+        live = shortage.patiently(lambda: zeros([self._live.lengths[part]], torch.float32))
+        self._live.read(part, live)
+        return live
 
     def _begin_training(self) -> None:
         """Overwrites the parts that a joiner has missed, before its first step goes into them."""

@@ -68,6 +68,8 @@ class Synced(OuterState):
         self.missed: dict[int, torch.Tensor | None] = {}
         """By part, the weights before the syncs that this worker missed, or None if it had no work
         to keep. `lock` guards it too."""
+        self.holes: dict[int, list[slice]] = {}
+        """By part, the ranges in which those weights may be damaged. Only these start again."""
         self.is_untrained = False
         """The trainer has joined and taken no step, so its live weights hold nothing to keep."""
         self.copied: set[int] = set()
@@ -200,8 +202,9 @@ class Synced(OuterState):
         parts = [at for at, n in enumerate(self.names) if self.seals.damaged or self.seals.takes(n)]
         return all(map(self.check, parts))
 
-    def take_missed(self, part: int) -> torch.Tensor:
-        """How far the syncs that this worker missed have moved a part.
+    def take_missed(self, part: int, live: torch.Tensor | None = None) -> torch.Tensor:
+        """How far the syncs that this worker missed have moved a part. In any `holes`, it is the
+        way from the `live` weights to the group's.
 
         A trainer misses more of them meanwhile, so this must take far less time than a sync does.
         PyTorch would widen a whole operand into memory that it has yet to map, so it gets pieces.
@@ -214,6 +217,9 @@ class Synced(OuterState):
             for new, old in zip(*pieces, strict=True):
                 new.sub_(old)
             self._add_rounding(part, moved, before, 1)
+            for hole in self.holes.pop(part, ()):
+                assert live is not None
+                moved[hole] = self.weights(part)[hole] - live[hole]
             self._add_rounding(part, moved, self.weights(part), -1)
             return moved
 
@@ -225,6 +231,7 @@ class Synced(OuterState):
         with self.lock:
             self.meet()
             self.missed.pop(part, None)
+            self.holes.pop(part, None)
             weights = self.weights(part)
             if spare is None:
                 spare = shortage.patiently(lambda: torch.empty_like(weights))
@@ -281,23 +288,33 @@ class Synced(OuterState):
     def set_aside(self, offers: Sequence[Offer[torch.Tensor]]) -> bool:
         """Makes the load that follows a missed sync of every part, if the model is sound.
 
-        Each offer gets the shift that it would have had from a sync that moves nothing. A damaged
-        part starts again, since its work could only be measured from the weights that are lost.
+        Each offer gets the shift that it would have had from a sync that moves nothing. Damaged
+        blocks start again, since their work could only be measured from the weights that are lost.
         """
         parts = range(len(self.names))
         with self.lock:
             if self.is_untrained or self.is_model_damaged:
                 return False
-            lost = {part for part in parts if not self.check(part)}
-            if lost & self.copied or len(lost) == len(parts) or self.seals.is_exposed_damaged:
+            holes = {part: self._holes_in(part) for part in parts if not self.check(part)}
+            lost = [part for part, known in holes.items() if not known]
+            if self.copied & {*holes} or len(lost) == len(parts) or self.seals.is_exposed_damaged:
                 return False
             self._offers = {}
             for offer in offers:
-                offer.shift = None if self.part(offer.sync) in lost else self._undoing(offer)
+                offer.shift = None if self.part(offer.sync) in holes else self._undoing(offer)
+            self.holes |= {part: self.holes.get(part, []) + new for part, new in holes.items()}
             self.missed |= dict.fromkeys(lost)
             self.missed |= {part: self._on_host(part) for part in parts if part not in self.missed}
             devices.finish(self._devices)
         return True
+
+    def _holes_in(self, part: int) -> list[slice]:
+        """The values whose weight or momentum lies in a damaged block. Empty if that is unknown."""
+        length, weights = len(self.weights(part)), self.weights(part)
+        size = blocks.BLOCK_BYTES // weights.itemsize
+        bad = self.seals.bad_blocks(self.names[part]) if self.arrays else ()
+        starts = (block * size - row for block in bad for row in (0, length))
+        return [slice(max(at, 0), at + size) for at in starts if -size < at < length]
 
     def _undoing(self, offer: Offer[torch.Tensor]) -> torch.Tensor:
         part = self.part(offer.sync)
@@ -332,8 +349,12 @@ class Synced(OuterState):
             self._add_rounding(part, shift, before, 1)
             self._add_rounding(part, shift, self.weights(part), -1)
             devices.finish(self._devices)
-        if offer and sound:
-            offer.shift = shift
+        if offer and shift is not None:
+            holes = [] if sound else self._holes_in(part)
+            for hole in holes:  # The repair that follows has them start again.
+                shift[hole] = 0
+            if sound or holes:
+                offer.shift = shift
 
     def _step_on_device(self, part: int, step: Step, offer: Offer[torch.Tensor] | None) -> bool:
         name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
