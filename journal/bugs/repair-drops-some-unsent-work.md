@@ -1,15 +1,21 @@
-# Without a sampler, a repair drops the damaged part's unsent steps, and under plain DiLoCo the round's
+# Without a sampler, a repair dropped the damaged part's unsent steps, and any pull under plain DiLoCo the round's
 
-Subject: Training. Rank 1. Open.
+Subject: Training. Rank 1. Fixed.
 
 **Found by** the work on [the other parts](repair-drops-all-unsent-work.md).
 
-**Cause.** Unsent work is the live weights less the synced ones. The flip has destroyed some of the latter, and the other workers' copies have moved on by the time of the repair.
-Plain `DiLoCo` has one part, and starts again after any pull, a sound one too.
+**How it showed.** A plain `DiLoCo` worker took three steps, was paused until it had been dropped, and pulled the state again. None of the three reached the group. Under streaming, one flipped bit cost a whole part its unsent steps.
 
-**Remedy, not built.** The seals name the damaged block of 64 KiB, so the rest of the part could keep its work. The old weights would have to be set aside before each outer step, since the same pass finds the flip and overwrites them.
-Plain `DiLoCo` needs the record of whose offers have counted, which streaming has.
+**Cause.** Unsent work is the live weights less the synced ones. Plain `DiLoCo` started again after any load, since it had no record of whose offers had counted. Streaming knew which part was damaged, but not where.
 
-**What helps.** A `Sampler` deals those batches again.
+**Fix.** Plain `DiLoCo` now has streaming's record, and treats [a pull as a round that ended without it](../work-through-a-pull.md#plain-diloco). It also keeps its work through a repair that ends within the round.
+Under streaming the seals remember which blocks of 64 KiB have failed, and [only those start again](../work-through-a-pull.md#a-damaged-part).
 
-**Test.** `tests/known/test_unsent_work.py::test_a_repair_keeps_the_damaged_parts_steps`.
+**Cost.** A sound streaming step pays nothing. Without a sampler, plain `DiLoCo` reads its master weights once more in each round, which takes 14 ms for 128 MiB on one core, and its state has one more value of about 15 bytes for each worker.
+Before a pull it hashes its state and copies its master weights, as it does for a missed round.
+
+**What is left** is work that [was trained on damaged weights, or can only be measured from them](death-without-a-sampler-loses-work.md). Under streaming that is the damaged block's.
+It is still the whole part's if the outer state is on a device, if the part is so small that it is hashed with others, or if its offer has counted unheard during the repair.
+Under plain `DiLoCo` it is all unsent work, if the round ends between the flip and the end of its repair.
+
+**Tests.** `tests/torch/schemes/test_plain_work_through_a_pull.py`, and `test_a_repair_costs_only_the_damaged_blocks_work` and `test_a_repair_keeps_the_damaged_parts_steps` in `tests/torch/schemes/test_work_through_a_pull.py`.

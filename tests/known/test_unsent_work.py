@@ -6,7 +6,6 @@ from tests.outer.lockstep import Lockstep
 from tests.torch.conftest import configs as configs
 from tests.torch.conftest import one_thread as one_thread
 from tests.torch.schemes.parting import leavers_row
-from tests.torch.schemes.unsent import ROUND, build, step
 
 
 def known(entry):
@@ -31,19 +30,3 @@ def test_the_steps_of_a_worker_that_is_away_for_a_whole_drain_reach_the_next_run
 @pytest.mark.parametrize("scheme", ["diloco", "streaming"])
 def test_a_leavers_steps_reach_every_part(configs, scheme):
     assert leavers_row(configs, scheme, lambda _: None).min() > 0.1
-
-
-@known("repair-drops-some-unsent-work.md")
-def test_a_repair_keeps_the_damaged_parts_steps(configs):
-    (_, founder), (model, replica) = (build("streaming", 4, 1 << 15) for _ in "ab")
-    with founder.found(configs[0]), replica.join(configs[1]) as worker:
-        while worker.name not in step(model, 1, worker, 0.0).contributors:
-            pass
-        commits = [step(model, 1, worker) for _ in range(ROUND)]
-        with replica._synced.lock:
-            replica._synced.arrays[(replica._synced.syncs + 1) % 4][0, 7] += 1
-        while not any(each.reloaded for each in commits):
-            commits.append(step(model, 1, worker))
-        for _ in range(3 * ROUND):
-            step(model, 1, worker, 0.0)
-        assert replica.synced()["weight"][:, 1].min() > len(commits) - 1

@@ -6,6 +6,8 @@ import torch
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.group import events
 from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch.schemes.streaming import pace
+from tests.torch.schemes import unsent
 
 STEPS, PARTS = 12, 4
 
@@ -96,8 +98,11 @@ def test_a_repair_costs_only_the_damaged_parts_work(configs, row):
 )
 @pytest.mark.parametrize("row", [0, 1], ids=["weights", "momentum"])
 @pytest.mark.parametrize("found_by", ["_offer", "_step"])
-def test_a_repair_costs_only_the_damaged_blocks_work(configs, found_by, row, precision, dtype):
+def test_a_repair_costs_only_the_damaged_blocks_work(
+    configs, monkeypatch, found_by, row, precision, dtype
+):
     """Rows are no whole number of blocks, so a block of the momentum lies elsewhere in its row."""
+    monkeypatch.setattr(pace, "FIRST_STEP_S", 0)  # The founder never takes one.
     length, place = (1 << 17) + 4096, 70_000
     (_, founder), (model, replica) = (build(precision, length, dtype) for _ in "ab")
     synced, flipped = replica._synced, []
@@ -154,3 +159,18 @@ def test_steps_of_a_model_that_was_given_the_damage_do_not_count(configs):
             step(0.0)
         (synced,) = replica.synced().values()
     assert synced.abs().max() < 0.1
+
+
+def test_a_repair_keeps_the_damaged_parts_steps(configs):
+    (_, founder), (model, replica) = (unsent.build("streaming", 4, 1 << 15) for _ in "ab")
+    with founder.found(configs[0]), replica.join(configs[1]) as worker:
+        while worker.name not in unsent.step(model, 1, worker, 0.0).contributors:
+            pass
+        commits = [unsent.step(model, 1, worker) for _ in range(unsent.ROUND)]
+        with replica._synced.lock:
+            replica._synced.arrays[(replica._synced.syncs + 1) % 4][0, 7] += 1
+        while not any(each.reloaded for each in commits):
+            commits.append(unsent.step(model, 1, worker))
+        for _ in range(3 * unsent.ROUND):
+            unsent.step(model, 1, worker, 0.0)
+        assert replica.synced()["weight"][:, 1].min() > len(commits) - 1
