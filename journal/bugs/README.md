@@ -798,7 +798,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Without a sampler, a lone trainer dropped each large batch with the steps around it](lone-trainer-drops-a-large-batch.md) | Fixed |
 | 1 | [Without a sampler, a lone trainer's wild step reached the synced weights](lone-trainer-without-a-sampler-is-not-screened.md) | Fixed |
 | 1 | [Without a sampler, a region with slow routes stayed muted in a drain](muted-region-never-drains.md) | Fixed |
-| 1 | [Without a sampler, a repair drops the damaged part's unsent steps, and under plain DiLoCo the round's](repair-drops-some-unsent-work.md) | Open |
+| 1 | [Without a sampler, a repair dropped the damaged part's unsent steps, and any pull under plain DiLoCo the round's](repair-drops-some-unsent-work.md) | Fixed |
 | 1 | [Without a sampler, a sound worker that pulled again lost its unsent work](pull-drops-unsent-work.md) | Fixed |
 | 1 | [Without a sampler, a thin uplink never drained](thin-uplink-never-drains.md) | Fixed |
 | 1 | [Without a sampler, a worker that is away for a whole drain loses its unsent steps](absent-workers-steps-miss-a-handover.md) | Open |
@@ -944,6 +944,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
 | 2 | [The first few failures of a small outage can pass for bad samples](first-failures-of-an-outage.md) | Fixed |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
+| 2 | [The manual's count for `skip_samples` could be 0](skip-by-dealt-count-misses-a-short-spike.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
 | 2 | [The rounding error of a worker's last offers is lost when it goes](last-offers-rounding-error-is-lost.md) | Closed |
