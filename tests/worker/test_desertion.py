@@ -1,16 +1,22 @@
 """A worker that wakes after the others have saved a later step and left does not wait for them."""
 
 import os
+import queue
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill.group import events
+from swarmfill.group.leader import eviction
 from swarmfill.net.authority import throwaway_run
 from swarmfill.start import calls
 from swarmfill.worker.driving import desertion
+from swarmfill.worker.life import Life
 from tests.ports import free_address
 from tests.worker.rescue_files import folder as folder
 from tests.worker.rescue_files import rescue_files
@@ -51,3 +57,19 @@ def test_a_worker_that_was_paused_while_the_others_left_ends(tmp_path, folder, m
     with pytest.raises(swarmfill.WorkerClosed, match=f"have saved step {founder.step} in"):
         sleeper.result()
     assert rescue_files(folder) or knows == "by its own save"
+
+
+def test_it_gives_a_live_run_the_time_for_its_rarest_call():
+    assert desertion.LOOK_S > eviction._RARE_CALL_S
+
+
+def test_nor_does_it_end_while_the_checkpoint_still_rises(monkeypatch):
+    steps, failures = iter([20, 30, 40, 40]), queue.SimpleQueue()
+    life = Life()
+    monkeypatch.setattr(desertion, "LOOK_S", 0.001)
+    monkeypatch.setattr(
+        desertion.checkpoint, "header", lambda _: SimpleNamespace(run=life.run, step=next(steps))
+    )
+    stall = events.Stalled("no voter is left", "majority", is_deserted=True)
+    desertion.Desertion(life, failures.put).note(stall, Path("checkpoint"))
+    assert "saved step 40" in str(failures.get(timeout=60))

@@ -16,8 +16,9 @@ from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.worker.life import Life
 
-LOOK_S = 30.0
-"""The run may have gone on with other voters, and calls those that it has evicted within this."""
+LOOK_S = 90.0
+"""The run may have gone on with other voters. It calls those that it has evicted at least once a
+minute, and the rest is for the dial."""
 
 
 class Desertion:
@@ -39,12 +40,15 @@ class Desertion:
         self._is_over.set()
 
     def _watch(self, place: Location, is_over: threading.Event) -> None:
-        """On a thread, since the storage may hang."""
-        life = self._life
-        while not is_over.wait(LOOK_S):
+        """On a thread, since the storage may hang. A rising checkpoint is a live run's."""
+        life, seen_step, wait_s = self._life, -1, 0.0
+        while not is_over.wait(wait_s):
+            wait_s = LOOK_S
             with contextlib.suppress(OSError, ValueError, SwarmfillError):
                 last = checkpoint.header(place)
-                if last.run == life.run and last.step > life.step and not is_over.is_set():
+                is_still, seen_step = last.step == seen_step, last.step
+                is_later = last.run == life.run and last.step > life.step
+                if is_still and is_later and not is_over.is_set():
                     error = WorkerClosed(
                         f"The others have left while this worker was out of reach at step "
                         f"{life.step}. They have saved step {last.step} in {place}."
