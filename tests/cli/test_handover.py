@@ -36,6 +36,7 @@ from tests.cli.handovers import NAMES, Pair, await_stop, entered, hand_over, sta
 from tests.cli.handovers import run as run
 from tests.cli.releases import copy_as_next
 from tests.cli.site import eventually
+from tests.ports import free_address
 from tests.start.voters import StoredVoter
 
 command = importlib.import_module("swarmfill.cli.handover")
@@ -142,6 +143,30 @@ def test_a_member_that_dies_at_the_prompt_does_not_stop_the_handover(run, monkey
     said = run.run("handover", "a")
     assert said.exit_code == 0, said.output
     run.logged("b", "HandedOver: .* has saved its copy")
+
+
+@pytest.mark.parametrize("joiner", ["an instance", "no folder"])
+def test_a_joiner_at_the_prompt_that_keeps_no_copy_is_named_and_the_run_goes_on(
+    run, monkeypatch, joiner
+):
+    def join(*_, **__):
+        folder = "kept" * (joiner == "an instance")
+        run.launch("d", neighbors=run.addresses["a"], listen=free_address(), handover_folder=folder)
+        run.logged("d", "trains with 4")
+
+    pool = ["--pool"] * (joiner == "an instance")
+    assert not run.run("cert", "issue", "d", "d", *pool, "--authority=run").exit_code
+    start_voters(run)
+    monkeypatch.setattr(command.click, "confirm", join)
+    said = run.run("handover", "a")
+    assert said.exit_code == 1, said.output
+    assert re.search(r"was cancelled.* d(\+\w+)? can keep no copy", said.output)
+    step = run.status("a")["group"]["step"]
+    eventually(lambda: run.status("a")["group"]["step"] > step + 2)
+    run.kill("d")
+    eventually(lambda: len(run.members("a")) == 3)
+    again = run.run("handover", "a", "--yes")
+    assert again.exit_code == 0, again.output
 
 
 def test_a_machine_that_dies_at_the_prompt_does_not_stop_the_handover(run, monkeypatch):

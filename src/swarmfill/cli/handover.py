@@ -31,8 +31,8 @@ _SECONDS = click.IntRange(0, 86_400)
 _LAST_STEP_S = 900.0
 _MOST_SHOWN = 5
 _CANCELLED = (
-    "The handover was cancelled, by an operator or because no holder was left to keep a copy. The "
-    "run goes on, so keep its trainers. Try again once `swarmfill status` shows the holders."
+    "The handover was cancelled, by an operator or because {}. The run goes on, so keep its "
+    "trainers. Try again once `swarmfill status` shows the holders, or only trainers that can save."
 )
 _NEEDS_A_TRAINER = (
     "A run of release 0.6.0 cannot end while it has only holders. Start a trainer of that release, "
@@ -127,7 +127,6 @@ def handover(
         wait_s,
         prefer,
         holders=holders,
-        trainers_keep=bool(trainers) and all(each.name in saving for each in trainers),
         attempt=max(each or 0 for each in counts),
         awaits_trainers=bool(trainers) and not has_sampler,
     )
@@ -206,6 +205,19 @@ def _live_group(found: Mapping[str, wire.Status]) -> GroupStatus:
     return max(live, key=lambda each: each.index)
 
 
+def _why_cancelled(said: wire.Message, terms: Handover) -> str:
+    members = said.group.members if isinstance(said, wire.Status) else ()
+    lacking = [x.name for x in members if x.rank is not None and not x.keeps_copy]
+    if terms.holders:
+        return _CANCELLED.format("no holder was left to keep a copy")
+    if not lacking:
+        return _CANCELLED.format("no trainer was left, or one could keep no copy")
+    return _CANCELLED.format(
+        f"no holder carried the run, and {', '.join(lacking[:_MOST_SHOWN])} can keep no copy, "
+        "as an instance of a pool or for lack of a handover_folder"
+    )
+
+
 async def _await_end(
     addresses: Sequence[str], credentials: Credentials, request: wire.HandOver
 ) -> wire.Ended:
@@ -224,7 +236,7 @@ async def _await_end(
                 continue
             if isinstance(said, wire.Ended):
                 return said
-            raise SwarmfillError(_CANCELLED)
+            raise SwarmfillError(_why_cancelled(said, request.terms))
     finally:
         for each in tasks:
             each.cancel()

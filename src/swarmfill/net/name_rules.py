@@ -16,6 +16,11 @@ POOL, OBSERVER, OBSERVER_POOL = "pool", "observer", "observer pool"
 """A subject's unit. Releases that do not know these take only subjects with no unit."""
 
 
+def keeps_copy(name: str, handover_folder: object) -> bool:
+    """An instance of a pool does not, since no later process will have its name."""
+    return handover_folder is not None and not is_instance(name)
+
+
 def is_instance(name: str) -> bool:
     return INSTANCE_MARK in name
 

@@ -23,7 +23,7 @@ from swarmfill.descent import Descent, OfRun, Origin, are_related, line_of, succ
 from swarmfill.errors import ConfigError
 from swarmfill.group.events import Reduction
 from swarmfill.net import address, files
-from swarmfill.net.name_rules import is_instance
+from swarmfill.net.name_rules import keeps_copy
 
 _NOTE, _PROVISIONAL, _LOCK, _SAVED = "handover.json", "draining", "lock", "saved-since"
 _ENTERED, _TURN = "entered", "turn"
@@ -155,13 +155,10 @@ class Note(msgspec.Struct, frozen=True):
 
 
 def folder_of(config: Config, name: str) -> Path | None:
-    """Each worker has one of its own, so several may share a `handover_folder`.
-
-    An instance of a pool has none, since no later process will have its name.
-    """
-    if config.handover_folder is None or is_instance(name):
+    """Each worker has one of its own, so several may share a `handover_folder`."""
+    if not keeps_copy(name, config.handover_folder):
         return None
-    return Path(config.handover_folder).absolute() / f"worker-{quote(name, safe='')}"
+    return Path(config.handover_folder or "").absolute() / f"worker-{quote(name, safe='')}"
 
 
 def home_of(config: Config, name: str) -> Path | None:

@@ -1,5 +1,6 @@
 """A handover ends a run at one step, with a right copy at its founder, whatever fails meanwhile."""
 
+import dataclasses
 import random
 
 import pytest
@@ -120,9 +121,9 @@ def test_the_next_run_starts_without_latecomers(present, wait_s):
     assert wait_s < world.timeline.now < wait_s + 2 and len(view(world).ranked) == present
 
 
-def carried(holders, seed=0, **job):
-    """Its two trainers keep nothing."""
-    world = group("aa", seed, **job)
+def carried(holders, seed=0, keeps_copy=False, **job):
+    """By default its two trainers keep nothing."""
+    world = group([dataclasses.replace(x, keeps_copy=keeps_copy) for x in hosts("aa")], seed, **job)
     for name in holders:
         world.join(Host(name, stable=True), standby=True)
     world.run_until(lambda: {*holders} <= view(world).members.keys(), "no holder is admitted")
@@ -164,12 +165,52 @@ def test_a_run_ends_only_while_a_holder_is_left_to_keep_it(saved, seed):
 
 
 def test_trainers_that_can_save_go_on_without_the_holders(saved):
-    world, terms = carried("p")
-    drain(world, replace(terms, trainers_keep=True))
+    world, terms = carried("p", keeps_copy=True)
+    drain(world, terms)
     world.leave("p")
     world.timeline.run(10)
     assert_ended(world, saved)
     assert not view(world).handover.holders
+
+
+def join_trainers(world, names, keeps_copy):
+    for name in names:
+        world.join(Host(name, keeps_copy=keeps_copy))
+        world.workers[name].life.drains = True
+    world.run_until(lambda: {*names} <= {*view(world).ranked}, "they get no ranks")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("story", ["at the prompt", "in the drain", "others die", "holder goes"])
+def test_a_run_does_not_end_with_electors_that_keep_no_copy(saved, seed, story):
+    world, terms = carried("p" * (story == "holder goes"), seed, keeps_copy=True)
+    terms = replace(terms, drain_s=30)
+    if story == "at the prompt":
+        join_trainers(world, "xyz", keeps_copy=False)
+        order(world, terms, "w0", "w1")
+    else:
+        drain(world, terms)
+        join_trainers(world, "xyz", keeps_copy=False)
+    for name in {"others die": ("w0", "w1"), "holder goes": "p"}.get(story, ()):
+        world.timeline.run(5)
+        world.kill(name)
+    world.timeline.run(60)
+    assert (view(world).stage, view(world).cancelled, saved) == (Stage.NONE, 1, {})
+    take_steps(world, 3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("holders", ["", "pqr"])
+def test_trainers_may_come_and_go_in_a_drain_if_they_or_the_holders_can_save(saved, seed, holders):
+    world, terms = carried(holders, seed, keeps_copy=not holders)
+    drain(world, replace(terms, drain_s=30))
+    join_trainers(world, "xyz", keeps_copy=not holders)
+    for name in "w0", "x":
+        world.timeline.run(5)
+        world.kill(name)
+    world.timeline.run(60)
+    assert_ended(world, saved)
+    assert saved.keys() == {"w1", "y", "z", *holders} and not view(world).cancelled
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -103,12 +103,12 @@ class GroupService:
         stable: bool = False,
         neighbors: Sequence[str] = (),
         wanted_size: int = 0,
+        keeps_copy: bool = False,
     ) -> None:
         """`take` gives the memory for an update that is summed in stripes."""
         incarnation = int.from_bytes(os.urandom(7))
-        me = Member(
-            credentials.name, incarnation, address, region, stable, False, wanted_size, machine_id()
-        )
+        traits = stable, False, wanted_size, machine_id(), keeps_copy
+        me = Member(credentials.name, incarnation, address, region, *traits)
         self._node = Node(me, agreement, neighbors=neighbors)
         self._node.context.take = self._take_touched
         self._touchers = shortage.Pool(_TOUCHERS, "swarmfill-pages")

@@ -21,7 +21,7 @@ _HEIRS = 3
 
 
 class Closing:
-    """The end is final, so it is decided only while a member that can keep a copy is live."""
+    """The end is final, so it is decided only while those that would vote can keep a copy."""
 
     def __init__(self, context: Context, roots: RootCollector) -> None:
         self._context, self._roots = context, roots
@@ -48,7 +48,8 @@ class Closing:
             return None
         left = (x for x in handover.holders if x in view.members and x not in view.undialable)
         carriers = [name for name in left if name not in view.ranked]
-        can_end = carriers or handover.trainers_keep or not handover.holders
+        # Without carriers the trainers vote, including any that the operator has never seen.
+        can_end = carriers or (view.ranked and all(view.members[x].keeps_copy for x in view.ranked))
         if not can_end or (asked and not asked.stage):
             return replace(handover, stage=Stage.NONE)
         if handover.stage is Stage.DRAINING:

@@ -48,6 +48,7 @@ class Host:
     """A dial that cannot get through is refused, and not lost."""
     forwarded: bool = False
     """Its NAT lets everybody through to it."""
+    keeps_copy: bool = True
 
 
 @dataclass(frozen=True)

@@ -43,7 +43,10 @@ class Sidecar:
         self.links: dict[str, Link] = {}
         self.clock_offset_s = world.chance.uniform(0, 1e4)
         incarnation, wanted_size = world.chance.getrandbits(56), host.wanted_size or 0
-        me = Member(host.name, incarnation, host.name, host.region, host.stable, False, wanted_size)
+        traits = host.stable, False, wanted_size
+        me = Member(
+            host.name, incarnation, host.name, host.region, *traits, keeps_copy=host.keeps_copy
+        )
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)

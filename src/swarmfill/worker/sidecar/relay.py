@@ -22,6 +22,7 @@ from swarmfill.group.node.lifecycle import LEAVE_S
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
+from swarmfill.net.name_rules import keeps_copy
 from swarmfill.worker.sidecar import loading, pipe, port
 from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
 
@@ -74,6 +75,7 @@ class Relay:
             stable=start.config["stable"],
             neighbors=start.config["neighbors"],
             wanted_size=start.config["wanted_size"] or 0,
+            keeps_copy=keeps_copy(credentials.name, start.config["handover_folder"]),
         )
         self._group.on_fingerprints = self._pass_fingerprints
         self._group.take_over(dials)
