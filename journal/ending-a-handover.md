@@ -14,7 +14,11 @@ The end of a run is final, since any saved copy may found the next. Independent 
 | End anyway, with a rescue file on a trainer. | That was the bug. The next command deletes that disk. |
 | **Cancel by a record, as soon as no named holder is a member.** | Chosen. The run trains on, the restarted holder joins as usual, and the operator repeats the command. |
 
-If every trainer can save, the run still ends without its holders, as before. The command knows that, and puts it in the request.
+If every trainer can save, the run still ends without its holders. Each member declares that as it joins, so the leader knows it of [those that the command never saw](bugs/late-joiners-become-a-handovers-electors.md).
+One rule thus covers both: the run can end if a named holder is left, or if it has trainers and all of them can save. Otherwise the handover is cancelled.
+
+Leaving a trainer that cannot save out of the electors was the other option, and was not built. The founder, its heirs and the quorum would each have needed a rule, and so would an audit in which
+only such trainers take part. It would have ended only runs that the command refuses when it sees them.
 
 Members repeat a request until the log has reached its stage. After a cancellation, a late "drained" would have begun the handover again. So the view counts the cancellations, and a
 request bears the count at which it was made. `recover --cancel-handover` asks for the same record. The group's protocol has version 17 for this.

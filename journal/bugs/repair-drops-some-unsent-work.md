@@ -14,8 +14,6 @@ Under streaming the seals remember which blocks of 64 KiB have failed, and [only
 **Cost.** A sound streaming step pays nothing. Without a sampler, plain `DiLoCo` reads its master weights once more in each round, which takes 14 ms for 128 MiB on one core, and its state has one more value of about 15 bytes for each worker.
 Before a pull it hashes its state and copies its master weights, as it does for a missed round.
 
-**What is left** is work that [was trained on damaged weights, or can only be measured from them](death-without-a-sampler-loses-work.md). Under streaming that is the damaged block's.
-It is still the whole part's if the outer state is on a device, if the part is so small that it is hashed with others, or if its offer has counted unheard during the repair.
-Under plain `DiLoCo` it is all unsent work, if the round ends between the flip and the end of its repair.
+**What is left** has [an open entry](slow-repair-drops-the-rounds-work.md).
 
 **Tests.** `tests/torch/schemes/test_plain_work_through_a_pull.py`, and `test_a_repair_costs_only_the_damaged_blocks_work` and `test_a_repair_keeps_the_damaged_parts_steps` in `tests/torch/schemes/test_work_through_a_pull.py`.
