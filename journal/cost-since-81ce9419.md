@@ -1,18 +1,83 @@
-# What the fixes since 81ce9419 cost the real job
+# What the changes since 81ce9419 cost
 
-**Method.** `python -m benchmarks.real --joiner-cores 16 --billions 6.7` ran at 81ce9419 and at 2a82d13c in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
-It has one donor, on loopback. A star marks a run in which the host withheld over 1% of the processors' time.
+**Training is slower on unequal links, and beside machines that stay starved.** It is faster beside bursts that wander, and a crowd's state crosses its link half as often. Joins and small sums take about as long as before.
+[The manual](../docs/benchmarks.md) has the commands and the main figures. This entry has the rest.
 
-| seconds | 81ce9419 | 2a82d13c |
+## Method
+
+Each series had a fresh virtual machine with 32 AMD EPYC cores, on which 81ce9419 and the later commit ran in turn, three times each. Each ran its own benchmarks.
+A star marks a run in which the host withheld over a tenth of the processors' time, and no conclusion rests on it. That share is known only for a round's benchmarks together.
+
+| series | later commit | withheld from 81ce9419, % | ... from the later commit |
+| --- | --- | --- | --- |
+| 1: the real job, 300 MB joins, sums | 44de0aa9 | 4, 0.4, 0.3 | 0.8, 1, 0.3 |
+| 2: starved machines, 40 joiners, unequal links, light workers | 44de0aa9 | 12\*, 8, 0.2 | 2, 4, 0.1 |
+| 3: unequal links with logs, light workers, prepared joins | bcb64926 | 9, 19\*, 14\* | 1, 17\*, 13\* |
+
+## The real job
+
+A step is no slower. The constructor and `join` take about 60 ms longer, probably because a joiner [asks its neighbors anew](after-the-admission.md#the-45-ms-that-join-had-gained).
+Work counts 1.18, 1.62 and 1.07 s after the admission, against 1.23, 1.13 and 1.03, so nothing was taken back. The slow run needed three syncs. The old benchmark can also [take a skipped update for one that counted](after-the-admission.md).
+The donor lost 0.42 to 0.48 s, against 0.17 to 0.36. Without the stand-in optimizer that is 0.18 to 0.21, against 0.08 to 0.16. The old code's usual step was slower in two runs, which understates its loss.
+The peak of memory was 1.128 to 1.133 times what is needed, against 1.125 to 1.136.
+
+An earlier series timed 2a82d13c, before the new pacing. Its `join` was 45 ms slower than that of 81ce9419, and its peak of memory 1% higher. The donors lost 0.36 to 0.54 s, against 0.21 to 0.51, so that loss varies as much within one commit.
+
+## Unequal links
+
+| series 3: training lost; offers that count, % | 8 to 28 s | to 48 s | to 68 s |
+| --- | --- | --- | --- |
+| 81ce9419 | 2.0; 88 | 16.3; 85 | 8.6; 74 |
+| ...\* | 3.0; 89 | 3.0; 90 | 2.6; 100 |
+| ...\* | 2.7; 82 | 2.1; 93 | 2.0; 100 |
+| bcb64926 | 2.5; 100 | 1.9; 100 | 1.4; 100 |
+| ...\* | 51.8; 88 | 31.4; 92 | 83.6; 90 |
+| ...\* | 24.0; 98 | 2.5; 89 | 1.6; 100 |
+
+In the first spell of both series, the unstarred runs lost 24.8, 36.3, 12.1 and 2.5%, against 13.3, 2.0 and 2.0. The target of 99% of the offers was met in two of those four, and in none of the old code's.
+The leader's log shows two things in all three runs of bcb64926, and in none of 81ce9419.
+
+- **The first step of the backlog carries eleven syncs,** or 394 MB, only 5 s after the first plan. It took 7, 18 and 9 s, and all slots then began anew. The old code's steps carry five.
+- **Sound routes are blamed.** All routes carry 25 Gbit/s, and only the members' cards are slow. Yet two or three regions lost their roots, and all slots began anew. In the quiet run that came at 47 s, and its last spell carried 30 syncs of 50.
+
+## Starved machines
+
+The three cases ran at once, on ten cores each, with seeds 1, 2 and 3.
+
+| | 81ce9419 | 44de0aa9 |
 | --- | --- | --- |
-| start to membership | 7.88\*, 7.89, 7.91 | 7.82, 7.68, 7.59\* |
-| start to counted work | 8.97\*, 8.89, 9.04 | 9.07, 8.83, 8.96\* |
-| the adapter's constructor and `join`, after the pull | 0.49\*, 0.53, 0.54 | 0.59, 0.58, 0.56\* |
-| training lost by the donor | 0.21\*, 0.51, 0.41 | 0.54, 0.36, 0.53\* |
-| a step with nobody joining | 0.439\*, 0.430, 0.430 | 0.428, 0.430, 0.430\* |
-| peak memory over what is needed | 1.128, 1.125, 1.126 | 1.139, 1.138, 1.136 |
+| wandering: the sound workers train, % | 63\*, 58, 64 | 89, 94, 90 |
+| ... plans for a step | 2.25\*, 1.88, 1.78 | 1.11, 1.05, 1.16 |
+| ... the starved members' offers that count, % | 73\*, 69, 71 | 94, 97, 94 |
+| fixed: the sound workers train, % | 99\*, 99, 99 | 98, 90, 94 |
+| ... the longest step, s | 4.3\*, 4.1, 3.8 | 5.0, 7.3, 6.6 |
+| ... the pace after the first 20 s | 1.02\*, 0.90, 0.95 | 1.18, 0.88, 0.95 |
 
-**Result.** A step is no slower, and a joiner's work counts as soon as before. The join after the pull takes about 45 ms longer, probably because [it asks its neighbors anew](early-pull.md).
-The peak of memory is 1% higher, which is the size of one part, as [the repeated outer step](proof-by-parts.md) would need. The runs differ too much to compare the donor's loss.
+So the loss beside fixed bursts falls into their first 20 s. That fits [the design](waiting-out-stops.md), which waits for a machine until its stops have taken a third of about 15 s. Neither target is met.
 
-**Not timed.** Nothing ran with slow links, far donors or many workers. Asking anew takes three round trips, so it costs more from afar.
+## Crowds
+
+Forty joiners behind one link imported 1.28, 1.84 and 1.37 states with all their waste, against 9.74\*, 8.01 and 6.16. The second run of the new code took twice as long as its others, and the state crossed 1.77 times.
+Its links also took twice the processor time, which suggests a slow host, but it was not traced.
+
+## Light workers
+
+One machine holds about 580, so 500 stood in for the 1,000.
+
+| | 81ce9419 | later |
+| --- | --- | --- |
+| series 2: all are members after, s | 29.0\*, 16.2, 15.9 | 21.5, 20.6, 18.6 |
+| ... core-seconds until nine in ten are | 707\*, 436, 428 | 576, 515, 513 |
+| series 3: all are members after, s | 19.1, over 28\*, 19.4\* | 19.8, 25.2\*, 19.7\* |
+| ... core-seconds | 517, 829\*, 526\* | 525, 660\*, 514\* |
+
+Series 2 shows a start that is a fifth slower. Series 3 does not, but it has only one unstarred pair, in which a sidecar ran for 0.38 s before its admission, against 0.39. So a slowdown is neither confirmed nor ruled out.
+
+## Steps beside 300 MB joins
+
+In three of series 1's six plays, the later commit's longest step took 596, 602 and 902 ms, where the old code's took at most 521. That did not repeat in series 3, which had 514 to 544 against 502 to 630.
+The prepared joins' medians there were 468, 428\* and 488\* ms, against 446, 464\* and 585\*.
+
+## Not timed
+
+The real job did not run on shaped links or with ranks. Nor did the pile-up, the comparison with torchft, `Replica` beside DDP, or a checkpoint. [The last release's entry](last-timings.md) lists older misses.
