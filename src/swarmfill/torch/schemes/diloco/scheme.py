@@ -150,8 +150,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._lock = threading.Lock()
         """Guards the master weights and the vector, which the trainer and sync thread share."""
         self._idle = self._failed = self._is_work_unsent = False
-        self._held: int | None = None
-        """The inner step at which the model's weights are the masters, if they are."""
+        self._has_stepped = True
+        """The model may have left the masters that it was last given."""
         self._began_in: int | None = 0
         """The round whose masters the model was last given. None if its work must be dropped, or
         has been set aside."""
@@ -244,7 +244,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         """Ends the round at once. After that round, every trainer knows of the handover."""
         is_in_time = not thread.over
         commit = self._finish_step(thread, used=False, draining=True)
-        return commit, is_in_time and not (self._is_work_unsent or self._kept)
+        has_heard_all = is_in_time and not commit.reloaded
+        return commit, has_heard_all and not (self._is_work_unsent or self._kept)
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -504,7 +505,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._inner.zero_grad()
         self.state.keep_seeded()
         self._put_back_kept()
-        self._done, self._held = self._done + 1, None
+        self._done, self._has_stepped = self._done + 1, True
         counts = not draining and (self._finished or not resting)
         self._taken += counts
         left = 0 if draining or self._borrower.full else self._length - self._done
@@ -549,7 +550,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             if self._outdated and not self._missed:
                 self._take_load()
                 kept = False
-            elif self._outdated or self._held != round.steps:
+            elif self._outdated or self._has_stepped or self._began_in != self._tally.rounds:
                 kept = self._take_masters(may_keep=bool(self._missed))
                 if self._outdated:
                     self._take_load(keeps_work=True)
@@ -598,7 +599,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             self._kept = [*began_from] if keeps else []
             self._given = Checksum(() if self.sampler else self._vector.params)
             self._missed, self._aside, self._began_in = [], None, self._tally.rounds
-            self._held = self._step = self._tally.steps
+            self._has_stepped, self._step = False, self._tally.steps
         if self.team:
             self.team.scatter()
         self._averaged.restart()
