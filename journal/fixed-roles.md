@@ -60,14 +60,13 @@ The deals add little to the pace beside stops, at most from 0.75 to 0.77. An own
 | The highest lag beside one machine that stops and goes | 13 | 17 |
 | ... and beside 30 slow links among 160, and then a death. Nobody waited. | 10 | 33 |
 
-[On 160 machines](pacing-on-machines.md) the calm pace is the same, and more offers count beside slow links, for more waiting. Longer steps and more open slots take up to 2 GB more memory there.
-A step of eleven syncs beside slow links can take 7 to 8 s.
+[On 160 machines](pacing-on-machines.md) the calm pace is the same, and more offers count beside slow links, for more waiting. Longer steps and more open slots take up to 2 GB more memory there. Those runs, and the last row above, still had long steps beside slow links.
 
 **The thresholds are no fewer.** `group/leader/` and `group/stops.py` had 97 constants before, and have 97. The design had promised to delete 37.
 
 ## What failed on the way
 
-- **Long steps at any time.** A step of eleven syncs is dear to sum again. It may now follow only a step in which nothing was, and a new series sums its first step alone.
+- **Long steps at any time.** A step of eleven syncs is dear to sum again. It may now follow only a step in which nothing was, and which had a fitful member, and a new series sums its first step alone.
 - **Unseating whoever was last.** The rest of its cell then had more to carry, and was last in turn. The judge now asks whether they would be quicker.
 - **Letting only a fifth of a region own nothing.** An owner came back too soon, and its next miss voided all open slots. Under streaming it is now half.
 - **Counting on an edge's numbers across deals,** which left [a stream standing still](bugs/stream-stands-still-after-a-new-series.md).

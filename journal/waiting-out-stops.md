@@ -19,7 +19,8 @@ After 45 s a starved worker starts afresh, so that [its work counts now and then
 
 Two more changes let the group absorb the waits.
 
-- **A step in a backlog carries up to eleven syncs, or 5 s,** where it carried five, or 2 s. Each step waits for each fitful member once or twice, whatever it carries.
+- **Beside a fitful member, a step in a backlog carries up to eleven syncs, or 5 s,** where it carried five, or 2 s. Each step waits for each fitful member once or twice, whatever it carries.
+  At first any backlog had such steps. Beside slow links they gained nothing, took up to 8 s, and left the trainers none of their overlap.
 - **The pace keeps its own clock.** In a backlog, each trainer's stops used to pull the median back for good, and the sound ones then waited for it. A trainer now says by how many steps it trails.
 
 ## Each change's gain

@@ -1,11 +1,11 @@
-"""What short stops still cost the syncs, in the simulator. See journal/waiting-out-stops.md."""
+"""What short stops and slow links still cost the syncs, in the simulator."""
 
 import itertools
 import random
 
 import pytest
 
-from benchmarks.group import fault_table
+from benchmarks.group import fault_pairs, fault_table
 from benchmarks.group.streamed.run import streaming
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -49,3 +49,16 @@ def test_short_stops_that_wander_cost_a_tenth_of_the_pace_at_most():
 @pytest.mark.parametrize(("per_region", "at_s"), [(2, 3.2), (2, 3), (3, 3)])
 def test_a_machine_that_stops_and_goes_costs_a_lag_of_under_14_steps(per_region, at_s):
     stops_and_goes(per_region, 36_000_000, at_s, most_lag=14)
+
+
+@known("slow-link-overloads-a-small-region.md")
+def test_a_link_that_was_slow_for_a_while_leaves_a_small_region_its_pace():
+    with run("abc" * 3) as world:
+        give_links(world, 2.8)
+        world.timeline.run(8)
+        fault_table.throttle(world, {"w4": fault_table.needed_gbps(world) / 2})
+        world.timeline.run(12)
+        fault_pairs.heal(world)
+        give_links(world, 2.8)
+        world.timeline.run(15)
+        assert len(syncs_in(world, 20)) >= 0.9 * 20 / 0.4

@@ -49,7 +49,7 @@ BY_SECRET = Service.BULK, Service.CALL_BACK
 OBSERVERS_MAY = {
     Service.GROUP: "Hello Early Pulse Ping Pong Assembled Missing Heartbeat Fetch Warm CallBack "
     "Inquire -Inquire.asker -Inquire.extra",
-    Service.TRANSFER: "Warm Open Close Describe Order Reserve Stay Watch Ping -Open.address",
+    Service.TRANSFER: "Warm Open Close Describe Order Queue Reserve Stay Watch Ping -Open.address",
     Service.STATUS: "AskStatus AskReports AskEmpty Share -AskReports.deposit -AskReports.saved_run "
     "-AskEmpty.backs -AskEmpty.ballot -AskEmpty.claims -AskEmpty.founds -AskEmpty.offers "
     "-Share.spread",

@@ -110,7 +110,8 @@ def test_a_damaged_plan_with_several_deals_is_refused_or_can_be_followed():
         assert 0 < refused < 1500
 
 
-def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeypatch):
+def lengths_in_a_backlog(monkeypatch, fitful):
+    """Of the steps, by whether the one before had begun a new series."""
     placed, plans = Lookahead.placed, {}
 
     def noting(self, plan, thin):
@@ -123,6 +124,8 @@ def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeyp
         world.timeline.run(4)
         for worker in world.workers.values():
             worker.sidecar.lane.stop(10.0)
+        for name, second in itertools.product(fitful, range(10, 19)):
+            world.timeline.later(second + 0.01, world.pause, name, 0.3)
         world.timeline.run(9)
         world.kill("w4")
         world.timeline.run(10)
@@ -130,7 +133,16 @@ def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeyp
     after = {True: [], False: []}
     for before, plan in itertools.pairwise(last):
         after[before.series[0] == before.round].append(len(plan.slots))
+    return after
+
+
+def test_a_step_is_long_only_after_one_in_which_nothing_was_summed_again(monkeypatch):
+    after = lengths_in_a_backlog(monkeypatch, ["w5"])
     assert max(after[True]) <= 5 < max(after[False])
+
+
+def test_and_only_beside_a_machine_that_stops_and_goes(monkeypatch):
+    assert max(lengths_in_a_backlog(monkeypatch, [])[False]) == 5
 
 
 def test_the_open_slots_of_an_owner_that_cannot_even_send_its_offers_are_summed_again():

@@ -135,6 +135,17 @@ def test_an_outage_has_all_streams_renewed_once_it_is_over(caplog):
     assert sum(text.endswith("an outage has ended") for text in caplog.messages) == 1
 
 
+@pytest.mark.parametrize("away", ["w2", "w5"])
+def test_one_that_stays_away_after_an_outage_does_not_have_the_sum_begun_again_and_again(
+    caplog, away
+):
+    caplog.set_level(logging.DEBUG, "swarmfill.group.leader")
+    with after_an_outage(lambda pair: 1.5 * ("w1" in pair)) as world:
+        world.cut([away], world.workers)
+        world.timeline.run(8)
+    assert sum("stand still after an outage" in text for text in caplog.messages) < 4
+
+
 def test_an_outage_costs_no_owner_its_stripes():
     def story():
         with after_an_outage(lambda pair: 8 * ("w1" in pair)) as world:

@@ -13,6 +13,7 @@ from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.leader.detours import Detours
 from swarmfill.group.leader.routes import Routes
+from swarmfill.group.messages import LateEdge
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import assert_needs_its_rule, view
 
@@ -199,3 +200,12 @@ def test_members_with_no_owner_at_home_turn_to_a_region_that_they_reach_in_time(
             assert all(names == world.workers.keys() for _, names in world.ledger.contributors[-5:])
 
     assert_needs_its_rule(story, Routes, "strays", lambda _: set())
+
+
+@pytest.mark.parametrize(("share", "is_late"), [(0.5, False), (0.0, True)])
+def test_the_full_link_of_a_regions_only_owner_is_no_slow_route(share, is_late):
+    with run("abc" * 3) as world:
+        routes = Routes(context := world.workers["w0"].node.context, Detours(context, ()))
+        edges = [LateEdge("w1", name, 2.0, share) for name in ("w0", "w3", "w6")]
+        owners = world.workers.keys() - {"w4", "w7"}
+        assert bool(routes._mostly({("b", "a"): edges}, owners, 0, 1.5)) == is_late

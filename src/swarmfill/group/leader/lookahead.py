@@ -35,10 +35,13 @@ def _slots_ahead(offer_bytes: int, count: int) -> int:
     return min(count + _SPARE_SLOTS, _AHEAD_BYTES // offer_bytes, MAX_DEPOSITS - count)
 
 
-def next_length(plan: StripePlan | None, asked: int) -> int:
-    """Of the step after that plan's. A long one hides slow members, but is dear to sum again.
-    So it may follow only a step in which nothing was."""
-    if not (plan and plan.offer_bytes) or plan.series[0] < plan.round or asked % plan.offer_bytes:
+def next_length(plan: StripePlan | None, asked: int, has_stops: bool) -> int:
+    """Of the step after that plan's. A long one hides members' stops. But it is dear to sum again,
+    spends the overlap, and puts off every remedy for a slow link. So it may follow only a step that
+    `has_stops`, and in which nothing was summed again."""
+    if not (plan and plan.offer_bytes) or asked % plan.offer_bytes:
+        return asked
+    if has_stops and plan.series[0] < plan.round:
         return asked
     count = max(_SHORT_SLOTS, int(_SHORT_S * plan.needed_rate / plan.offer_bytes))
     return min(asked, count * plan.offer_bytes) if plan.needed_rate else asked

@@ -99,13 +99,16 @@ class Routes:
 
     def _mostly(self, routes: _Routes, owners: set[str], few: int, least_s: float) -> set[Edge]:
         """Those whose late edges take over so `few` members to account for, and two thirds of the
-        smaller end's owners."""
+        smaller end's owners. One that owns for its whole region is late by its load alone."""
         view = self._context.view
 
         def is_late(route: Edge, for_s: float) -> bool:
             count = min(len(crossings.witnesses(view, region, owners)) for region in route)
-            ends = fewest_ends(edge for edge in routes[route] if edge.for_s >= for_s)
-            return ends > few and 3 * ends >= 2 * count
+            edges = [edge for edge in routes[route] if edge.for_s >= for_s]
+            has_others = all(len(view.trees[region]) > 1 for region in route)
+            is_load = has_others and any(edge.share for edge in edges)
+            ends = fewest_ends(edges)
+            return ends > max(few, is_load) and 3 * ends >= 2 * count
 
         is_time = any(is_late(route, least_s) for route in routes)
         return {route for route in routes if is_time and is_late(route, 0.0)}
