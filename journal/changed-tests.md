@@ -462,3 +462,11 @@ These expected failures have left `tests/known/`.
 | A sync's cost for each part | It now counts lines of Python, and no longer the encoded values. So native work that grows with the parts passes. It was only read. |
 | The narrow voter and the owed batches | They are stricter. They were only read. |
 | All others | They moved with their stories and limits unchanged. |
+
+## With the drains and the long steps
+
+| test | change |
+| --- | --- |
+| `ops/test_every_role` | An observer may now send `Queue`, as `ops/test_roles` requires of every request of a pull. |
+| `test_fixed_roles`, long steps | Its story has gained a fitful member, since only those now bring long steps. A new test has the old story, and requires short ones. |
+| `simulator/test_handover` | Its hosts declare whether they keep a copy, since `Handover.trainers_keep` is gone. The assertions are the same. |

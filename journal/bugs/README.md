@@ -128,6 +128,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
 | 3 | [Each orderly leave began a sum in stripes again](each-leave-begins-the-sum-again.md) | Fixed |
 | 3 | [Hidden heirs with full downlinks did not get the votes within a short notice](hidden-heirs-miss-the-handover.md) | Fixed |
+| 3 | [In a small region on tight links, one slow link can lower the pace for minutes](slow-link-overloads-a-small-region.md) | Open |
 | 3 | [Leavers that stayed for their sum could take the majority with them](leavers-kept-most-votes.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
@@ -180,6 +181,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [A thin uplink could fail to learn that it was thin](thin-uplink-is-excused.md) | Fixed |
 | 4 | [After a recovery's origin had died, the next `recover` took half a minute](second-recovery-waits-for-the-dead-origin.md) | Fixed |
+| 4 | [After an outage, a member that was still away had the sum begun again ten times a second](plans-storm-after-an-outage.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [An owner whose uplink had become thin kept its open slots](thin-owner-keeps-its-open-slots.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
@@ -659,6 +661,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [In a container, file cache that was read twice counted as used memory](file-cache-counts-as-used.md) | Fixed |
 | 3 | [In a hidden partition, Slurm workers had no addresses](slurm-hidden-partition-has-no-addresses.md) | Fixed |
+| 3 | [Instances that joined after `handover` had looked at the group became its electors](late-joiners-become-a-handovers-electors.md) | Fixed |
 | 3 | [No worker started with its standard input or output closed](closed-stdin-kills-the-sidecar.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [One writer's fast clock spoils the spacing of a bucket's earlier checkpoints](fast-clock-crowds-a-buckets-history.md) | Fixed |
@@ -765,6 +768,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [An outage behind a cache was taken for bad samples](cached-outage-skips-data.md) | Fixed |
 | 1 | [Bad fillers convict sound samples](bad-fillers-convict-sound-samples.md) | Fixed |
 | 1 | [Beside holders, a drain ended once its last trainer was dropped, and lost all unsent work](holders-end-a-drain-without-paused-trainers.md) | Fixed |
+| 1 | [In a drain, a plain DiLoCo worker could offer the opposite of another's work](drain-offer-undoes-anothers-work.md) | Fixed |
 | 1 | [Master weights in one flat vector undid every sync](flat-master-weights-undo-every-sync.md) | Fixed |
 | 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
 | 1 | [One failed read split the ranks' random numbers](failed-read-splits-the-ranks-generators.md) | Fixed |
@@ -969,6 +973,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Without a sampler, a rare sample was lost with its worker's round](outsized-round-lost-without-a-sampler.md) | Fixed |
+| 2 | [Without a sampler, a repair can still drop sound steps: a whole round's under plain DiLoCo, or a whole part's](slow-repair-drops-the-rounds-work.md) | Open |
 | 2 | [Without a sampler, a sound worker's work was dropped after the syncs had gone without it](old-work-is-dropped.md) | Fixed |
 | 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Closed |
 | 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
@@ -1020,6 +1025,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A survivor that held the last steps was ended while it applied them](survivor-that-replays-is-ended.md) | Fixed |
 | 3 | [A worker in a loop of its own waited for ever beside the others' last checkpoint](own-loop-ignores-the-others-last-save.md) | Fixed |
 | 3 | [A worker that knows of no checkpoint waits for ever if it was paused while the others finished](own-loop-paused-at-the-end-waits.md) | Open |
+| 3 | [A worker that returned after ten minutes was told that the others had left, while they trained on](returning-worker-is-ended-beside-a-live-run.md) | Fixed |
 | 3 | [A worker's start could hang its whole process for good](start-hangs-in-a-collection.md) | Fixed |
 | 3 | [After an outage, workers wait for bad samples](ended-outage-waits-on-bad-samples.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
