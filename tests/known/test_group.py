@@ -2,6 +2,8 @@
 
 import pytest
 
+from swarmfill.lab.simulator.story import play
+from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator import stripes
 from tests.lab.simulator.nats import one_open
 from tests.lab.simulator.staging import (
@@ -42,3 +44,8 @@ def test_a_paused_worker_of_another_lab_comes_back_while_the_only_open_member_ha
     world.pause("h2", 8)
     world.timeline.run(40)
     assert "h2" in view(world).ranked
+
+
+@pytest.mark.xfail(reason="journal/bugs/two-faults-in-a-row-add-up.md", raises=Violation)
+def test_a_leave_just_after_a_silent_death_shares_its_gap():
+    play(64001988)
