@@ -1,6 +1,6 @@
 # What the changes since 81ce9419 cost
 
-**Training is slower on unequal links, and beside machines that stay starved.** It is faster beside bursts that wander, and a crowd's state crosses its link half as often. Joins and small sums take about as long as before.
+**Training is slower beside machines that stay starved, and probably on unequal links.** It is faster beside bursts that wander, and a crowd's state crosses its link half as often. Joins and small sums take about as long as before.
 [The manual](../docs/benchmarks.md) has the commands and the main figures. This entry has the rest.
 
 ## Method
@@ -39,6 +39,18 @@ The leader's log shows two things in all three runs of bcb64926, and in none of 
 
 - **The first step of the backlog carries eleven syncs,** or 394 MB, only 5 s after the first plan. It took 7, 18 and 9 s, and all slots then began anew. The old code's steps carry five.
 - **Sound routes are blamed.** All routes carry 25 Gbit/s, and only the members' cards are slow. Yet two or three regions lost their roots, and all slots began anew. In the quiet run that came at 47 s, and its last spell carried 30 syncs of 50.
+
+**Neither explains the loss.** A fourth series took each out of bcb64926, and did not run 81ce9419. The host withheld under 1%, but for the starred runs.
+
+| from 8 to 28 s | training lost, % | offers that count, % |
+| --- | --- | --- |
+| unchanged | 1.9, 2.0, 13.6 | 100, 91, 100 |
+| steps of at most five syncs | no sync came\*, 24.3, 12.2 | none\*, 100, 88 |
+| no route is ever blamed | 30.0\*, 5.7, 14.7 | 96\*, 96, 99 |
+| both | 1.8, 20.5, 11.0 | 88, 91, 89 |
+
+Each run with syncs began all slots anew four to seven times, and had a lag of 27 to 33, where the overlap ends at 33. So a few seconds more of backlog decide whether the trainers wait.
+In all, four of the new code's seven unstarred runs lost over 10%, and one of the old code's three. Nothing was changed, and the commit that caused it was not found. The unchanged code blamed a route in all six logged runs.
 
 ## Starved machines
 
