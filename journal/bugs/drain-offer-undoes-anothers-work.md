@@ -8,7 +8,7 @@ Subject: Training. Rank 1. Fixed.
 
 **Cause.** A trainer whose new round ended before it had begun took the masters again only if the count of inner steps had changed. A drain's round can have no steps and still carry kept work. The model then stayed on the old masters, and its offer was measured from the new ones.
 
-**Fix.** The trainer compares the numbers of the rounds.
+**Fix.** The trainer compares the numbers of the rounds. It reads them under the lock. The first version of this fix did not, and a trainer that looked while a round was ending dropped the work that it had kept.
 
 **Cost.** One more copy of the masters, in that case only.
 

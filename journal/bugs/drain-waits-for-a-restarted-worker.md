@@ -8,7 +8,7 @@ Subject: Operators. Rank 4. Open.
 
 **Cause.** The drain [waits for a dropped worker](drain-drops-a-late-workers-steps.md), which may only be paused, until it has a rank again. The restarted one finds its note of the handover, and [waits for the next run](restart-in-a-drain-is-told-to-restore.md). It only asks the old run for its status, so nothing in the log says that the old process is dead.
 
-**Remedy, not built.** The restarted worker would have to tell the old run, and a record would have to pass that on to every trainer's `Dropouts`. That is a new request and a new kind of record. A name is not proof enough, since a replacement may be started while the old machine is only cut off, and its steps would then be lost. The new process would have to show that it has the old one's machine and folder.
+**Remedy, not built.** The restarted worker would have to tell the old run, and a record would have to take it out of `View.dropouts`. That is a new request and a new kind of record. A name is not proof enough, since a replacement may be started while the old machine is only cut off, and its steps would then be lost. The new process would have to show that it has the old one's machine and folder.
 
 **What helps.** A shorter `--drain`, or a `Sampler`.
 

@@ -12,4 +12,4 @@ Subject: Training. Rank 1. Fixed.
 
 **Cost.** Without a sampler, a handover whose trainers all go in the drain takes all of `--drain`, even if they left in order.
 
-**Test.** `tests/lab/simulator/test_handover.py::test_holders_wait_for_dropped_trainers_whose_work_cannot_be_dealt_again` and `tests/outer/test_counted.py::test_a_drain_waits_for_those_that_were_dropped_in_it_until_they_return`
+**Test.** `tests/lab/simulator/test_handover.py::test_holders_wait_for_dropped_trainers_whose_work_cannot_be_dealt_again` and `tests/lab/simulator/test_handover.py::test_a_trainer_that_returns_between_two_steps_is_no_dropout`

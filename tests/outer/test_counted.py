@@ -1,9 +1,6 @@
-"""What a worker that comes back learns of its last offers, and who a drain waits for."""
+"""What a worker that comes back learns of its last offers."""
 
-from swarmfill import Update
-from swarmfill.group.events import IN_ORDER
 from swarmfill.outer.counted import Counted
-from swarmfill.outer.dropouts import Dropouts
 
 
 def test_a_name_that_was_forgotten_never_passes_for_one_whose_offer_did_not_count():
@@ -22,18 +19,3 @@ def test_its_bytes_do_not_depend_on_the_order_of_the_names():
     one.note(3, "ab")
     other.note(3, "ba")
     assert one.stored() == other.stored() != Counted().stored() == b""
-
-
-def test_a_drain_waits_for_those_that_were_dropped_in_it_until_they_return():
-    dropouts = Dropouts()
-
-    def awaited(is_draining, **news):
-        dropouts.hear(Update(1, (), 0.0, b"", **news), is_draining)
-        return dropouts.names
-
-    assert not awaited(False, departed=("before",))
-    assert awaited(True, departed=("a", "b", "left"), farewells={"left": IN_ORDER}) == {"a", "b"}
-    assert awaited(True, arrived=("a",)) == {"b"}
-    assert awaited(True, departed=("b", "c"), nonfinite=("b",)) == {"b", "c"}
-    assert awaited(True, nonfinite=("b",)) == {"c"}, "it has returned between two steps"
-    assert not awaited(False), "the handover was called off"

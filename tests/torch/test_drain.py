@@ -13,13 +13,32 @@ import swarmfill
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from tests.torch.operators import hand_over
 from tests.torch.schemes.dilocos import groups_weight
+from tests.torch.schemes.plain_work import fall_behind
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import in_background, together
 from tests.worker.crashes import sidecar_pid, voters
 
+each_diloco = pytest.mark.parametrize("make", [StreamingDiLoCo, DiLoCo])
 
-@pytest.mark.parametrize("make", [StreamingDiLoCo, DiLoCo])
+
+@each_diloco
 def test_a_drain_waits_for_a_worker_that_is_dropped_in_it(configs, tmp_path, make):
+    hand_over_with_a_pause(configs, tmp_path, make, lambda worker: None)
+
+
+@each_diloco
+def test_so_does_a_trainer_that_has_pulled_past_that_drop(configs, tmp_path, make):
+    lost = []
+
+    def miss_the_drop(worker):
+        when, note = lambda stepped: "w2" in stepped.departed, lambda: lost.append(worker)
+        fall_behind(worker, configs[0].listen, when, before=note)
+
+    hand_over_with_a_pause(configs, tmp_path, make, miss_the_drop)
+    assert lost
+
+
+def hand_over_with_a_pause(configs, tmp_path, make, prepare_second):
     """Each worker moves its own row, and no sync is due before the handover."""
     models = [torch.nn.ParameterDict({"weight": torch.zeros(3, 64)}) for _ in range(3)]
     replicas = [make(m, torch.optim.SGD(m.parameters(), 0.01), inner_steps=100) for m in models]
@@ -39,6 +58,7 @@ def test_a_drain_waits_for_a_worker_that_is_dropped_in_it(configs, tmp_path, mak
     kept = [dataclasses.replace(each, handover_folder=tmp_path / "kept") for each in configs[:3]]
     running = in_background(together, kept, replicas, loop)
     wait_for(lambda: len(workers) == 3 and len(voters(configs[0])) == 3)
+    prepare_second(workers[1])
     command = in_background(hand_over, configs[1], configs[0].listen)
     wait_for(lambda: workers[0].core.controls.handover)
     os.kill(paused := sidecar_pid(workers[2].core), signal.SIGSTOP)

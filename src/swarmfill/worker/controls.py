@@ -109,6 +109,12 @@ class Controls:
         return standing.handover if standing else None
 
     @property
+    def dropouts(self) -> tuple[str, ...]:
+        """The trainers that were dropped during the drain, and have not returned."""
+        standing = self._engine.life.standing
+        return standing.dropouts if standing else ()
+
+    @property
     def must_drain(self) -> bool:
         """Whether a handover waits for the work that this trainer has yet to send."""
         return bool(self.handover) and self._engine.life.drains

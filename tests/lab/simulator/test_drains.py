@@ -4,7 +4,7 @@ import pytest
 
 from benchmarks.group import fault_pairs, fault_table
 from swarmfill.group.context import Context
-from swarmfill.group.events import Handover, Stage
+from swarmfill.group.events import IN_ORDER, Farewell, Handover, Stage
 from swarmfill.group.leader.handover import Closing
 from swarmfill.lab.simulator.violation import Violation
 from tests.lab.simulator.own_work import run
@@ -15,7 +15,7 @@ from tests.lab.simulator.staging import assert_needs_its_rule, view
 def nobody_says_that_all_is_drained(monkeypatch):
     """These trainers do not know of drains."""
     ask = Closing.ask
-    monkeypatch.setattr(Closing, "ask", lambda *a: a[1].stage is Stage.DRAINING and ask(*a))
+    monkeypatch.setattr(Closing, "ask", lambda *a: a[1].stage < Stage.DRAINED and ask(*a))
 
 
 def drain(world, unsent, drain_s=600):
@@ -69,3 +69,24 @@ def test_a_new_leader_does_not_begin_the_limit_again():
         world.kill(fault_table.leader(world))
         with pytest.raises(Violation, match="has handed the run over"):
             world.timeline.run(6)
+
+
+def test_the_view_lists_those_that_were_dropped_in_a_drain_until_they_return():
+    with run("abc" * 3) as world:
+        world.kill("w8")
+        world.run_until(lambda: "w8" not in view(world).slots, "it is never dropped")
+        drain(world, (), drain_s=600)
+        world.run_until(lambda: view(world).stage is Stage.DRAINING, "it never drains")
+        world.workers["w7"].sidecar.submit(Farewell(IN_ORDER))
+        world.leave("w7")
+        world.kill("w6")
+        world.pause("w5", 15)
+        world.timeline.run(14)
+        assert {*view(world).dropouts} == {"w5", "w6"}
+        world.run_until(lambda: "w5" in view(world).ranked, "it never returns")
+        assert view(world).dropouts == ("w6",)
+        world.timeline.run(5)
+        assert world.workers["w5"].life.standing.dropouts == ("w6",)
+        world.workers["w0"].sidecar.submit(Handover((), 0, 0, stage=Stage.NONE))
+        world.run_until(lambda: not view(world).handover, "it is never called off")
+        assert not view(world).dropouts

@@ -242,6 +242,18 @@ def test_holders_wait_for_dropped_trainers_whose_work_cannot_be_dealt_again(save
     assert saved.keys() == {*"pqr", *(("w0", "w1") if pause_s < 60 else ())}
 
 
+def test_a_trainer_that_returns_between_two_steps_is_no_dropout():
+    world, terms = carried("pqr")
+    world.run_until(lambda: {*view(world).voters} == {*"pqr"}, "the holders get no votes")
+    drain(world, replace(terms, drain_s=600, awaits_trainers=True))
+    world.pause("w0", 25)
+    world.pause("w1", 1000)
+    world.timeline.run(24)
+    assert {*view(world).dropouts} == {"w0", "w1"}
+    world.run_until(lambda: view(world).ranked, "it never returns")
+    assert view(world).dropouts == ("w1",)
+
+
 @pytest.mark.parametrize(("holders", "wait_s"), [("pq", 3), ("p", 20)])
 def test_the_next_run_waits_for_most_of_the_holders_but_not_for_ever(monkeypatch, holders, wait_s):
     def found(life, terms, found=Life.found):

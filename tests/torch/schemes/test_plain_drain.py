@@ -1,7 +1,9 @@
 """What a trainer of plain DiLoCo offers and concludes in a drain, in a run without a sampler."""
 
 import threading
+import time
 
+import pytest
 import torch
 
 from swarmfill.torch import DiLoCo
@@ -29,15 +31,19 @@ class Trainer:
         return self.replica._drain_step(self.replica._sync_thread)
 
 
-def test_a_round_of_no_steps_that_ends_as_the_trainer_begins_it_reaches_the_model(configs):
-    """w1 and w2 miss the drain's first round. w2 wakes as the round with w1's work is applied."""
+@pytest.mark.parametrize("midway", [False, True])
+def test_a_round_of_no_steps_that_ends_as_the_trainer_begins_it_reaches_the_model(configs, midway):
+    """w1 and w2 miss the drain's first round. w2 wakes as the round with w1's work is applied.
+
+    One that replays many rounds may look again when it is `midway` through the end of the next.
+    """
     trainers = [Trainer(index) for index in range(3)]
     ready, is_missed = threading.Barrier(3), threading.Event()
-    is_summed, has_masters = threading.Event(), threading.Event()
+    is_summed, has_masters, is_midway = (threading.Event() for _ in range(3))
 
     def meet_in_the_window(replica):
         thread, apply = replica._sync_thread, replica.apply
-        begin = thread.begin
+        begin, keep = thread.begin, replica._keep_missed_work
 
         def late_apply(update):
             if "w1" in update.contributors:
@@ -45,13 +51,20 @@ def test_a_round_of_no_steps_that_ends_as_the_trainer_begins_it_reaches_the_mode
                 assert has_masters.wait(PATIENCE_S)
             apply(update)
 
-        def late_begin():
-            if not has_masters.is_set():
-                has_masters.set()
-                wait_for(lambda: thread._end)
-            return begin()
+        def late_keep(judged):
+            if "w1" in judged:
+                is_midway.set()
+                time.sleep(0.3)
+            keep(judged)
 
-        replica.apply, thread.begin = late_apply, late_begin
+        def late_begin():
+            if has_masters.is_set():
+                return begin()
+            has_masters.set()
+            wait_for(lambda: is_midway.is_set() if midway else thread._end)
+            return False
+
+        replica.apply, replica._keep_missed_work, thread.begin = late_apply, late_keep, late_begin
 
     def loop(index, worker):
         trainer = trainers[index]
@@ -63,7 +76,8 @@ def test_a_round_of_no_steps_that_ends_as_the_trainer_begins_it_reaches_the_mode
         ready.wait(PATIENCE_S)
         if index:
             assert (is_missed, is_summed)[index - 1].wait(PATIENCE_S)
-        while not trainer.replica._counted.has("w2", 0):
+        give_up_at = time.monotonic() + PATIENCE_S
+        while not trainer.replica._counted.has("w2", 0) and time.monotonic() < give_up_at:
             trainer.drain_step()
             is_missed.set()
 

@@ -189,6 +189,7 @@ class Delivery:
             stable_standbys=len(standbys),
             has_trainers=bool(view.ranked),
             edit=view.edit,
+            dropouts=view.dropouts,
             senior_missed=view.senior_missed,
             sole_proven_member=_sole_proven_member(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

@@ -547,11 +547,13 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         while True:
             round, end = thread.next_round()
             reloaded |= end.reloaded
-            if self._outdated and not self._missed:
+            with self._lock:  # A further round may be ending, and has yet to keep the work.
+                is_behind, has_missed = self._began_in != self._tally.rounds, bool(self._missed)
+            if self._outdated and not has_missed:
                 self._take_load()
                 kept = False
-            elif self._outdated or self._has_stepped or self._began_in != self._tally.rounds:
-                kept = self._take_masters(may_keep=bool(self._missed))
+            elif self._outdated or self._has_stepped or is_behind:
+                kept = self._take_masters(may_keep=has_missed)
                 if self._outdated:
                     self._take_load(keeps_work=True)
             if end.renew:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import logging
 import math
 import threading
 import time
@@ -19,7 +20,6 @@ from swarmfill.config import Config, require_whole
 from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
-from swarmfill.outer.dropouts import Dropouts
 from swarmfill.outer.progress import Progress, Timing
 from swarmfill.outer.recipe import Recipe
 from swarmfill.outer.screening import Memory
@@ -42,14 +42,20 @@ from swarmfill.torch.state.restoring import OWN, values_of
 from swarmfill.torch.state.sharding import WrapperWatch
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights, reformed
-from swarmfill.updates.results import Commit, Update
+from swarmfill.updates.results import Commit
 from swarmfill.worker import api, notice
 from swarmfill.worker.joining.moving import Adopt
+
+log = logging.getLogger(__name__)
 
 S = TypeVar("S", bound=SyncThread)
 T = TypeVar("T")
 
 _LAST_REVISION = (1 << 63) - 2
+_WAITS_FOR = (
+    "The handover waits for %s to return, for as long as its --drain allows. This run has no "
+    "sampler, so the work that was not sent is otherwise lost."
+)
 
 
 class LocalState(TorchState):
@@ -153,7 +159,6 @@ class LocalTraining(Scheme, Generic[S]):
         self._peer: api.Worker | api.Standby | None = None
         self._progress, self._wrappers = Progress(), WrapperWatch()
         self._joining = self._outdated = self._finished = False
-        self._dropouts = Dropouts()
         self._step = 0
         self._share = 0, 1
         self._retry_backoffs = self._verdicts = 0
@@ -211,7 +216,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._joining = False
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
-        self._peer, self._progress, self._dropouts = None, Progress(), Dropouts()
+        self._peer, self._progress = None, Progress()
         self.state.entering_with = None if how is api.found_now else self._read_recipe()
         try:
             peer = super()._enter(how, config, **options)
@@ -219,11 +224,6 @@ class LocalTraining(Scheme, Generic[S]):
             self.state.entering_with = None
         self._peer = cast(api.Worker | api.Standby, peer)
         return peer
-
-    def _apply_any(self, update: Update) -> object:
-        if self._sync_thread and not self.sampler:
-            self._dropouts.hear(update, bool(self._core.controls.handover))
-        return super()._apply_any(update)
 
     def _tell_progress(
         self, step: int, trained: bool, timings: Mapping[str, Timing], held: Collection[str]
@@ -400,16 +400,24 @@ class LocalTraining(Scheme, Generic[S]):
 
     def drain(self, core: api.Worker) -> Commit | None:
         """Sits out until the handover ends, since its last record needs this worker's root too."""
-        last, has_said = None, False
+        last, has_said, named = None, False, set[str]()
         while core.controls.handover:
             assert self._sync_thread
             self._sync_thread.await_repair()
-            awaited = self._dropouts.names  # One that returns is heard only in a later step.
+            awaited = self._awaited  # One that returns is heard only in a later step.
+            if new := ", ".join(sorted(awaited - named)):
+                log.warning(_WAITS_FOR, new)
+            named = awaited
             last, is_drained = self._drain_step(self._sync_thread)
-            if is_drained and not (has_said or awaited or self._dropouts.names):
+            if is_drained and not (has_said or awaited or self._awaited):
                 has_said = True
                 core.controls.say_drained()
         return last
+
+    @property
+    def _awaited(self) -> set[str]:
+        """A silent worker may only be paused, so a drain waits for it as long as it may last."""
+        return set() if self.sampler else {*self._core.controls.dropouts}
 
     @abstractmethod
     def _drain_step(self, thread: S) -> tuple[Commit, bool]:
