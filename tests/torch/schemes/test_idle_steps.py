@@ -1,6 +1,7 @@
 """The commits by which a run only sends its last round are no steps of its schedule."""
 
 import threading
+import time
 
 import pytest
 import torch
@@ -8,7 +9,7 @@ import torch
 import swarmfill
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from tests.torch.schemes.streaming import PATIENCE_S
-from tests.torch.support import together
+from tests.torch.support import in_background, together
 
 
 class Job:
@@ -177,3 +178,18 @@ def test_steps_on_a_programs_own_data_after_the_samplers_end_are_kept(configs, t
             job.step(worker)
         path = worker.save(tmp_path / "saved")
     assert 56 <= dealt(StreamingDiLoCo, 20, epochs=2).resumes_at(configs[0], path) <= 60
+
+
+def test_a_trainer_that_the_syncs_have_passed_still_sees_the_end_of_an_empty_step(configs):
+    """As when it waits in `editing` while a joiner trains. Its sync thread then never rests."""
+    editor, joiner = Job(), Job()
+    with editor.replica.found(configs[0]) as first, joiner.replica.join(configs[1]) as second:
+        while second.step < 40:
+            joiner.step(second)
+        steps = in_background(
+            lambda: [editor.replica.take_empty_step(first.core) for _ in range(20)]
+        )
+        give_up_at = time.monotonic() + PATIENCE_S
+        while not steps.done() and time.monotonic() < give_up_at:
+            joiner.step(second)
+        steps.result(0)

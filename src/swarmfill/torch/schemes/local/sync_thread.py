@@ -54,6 +54,8 @@ class SyncThread(ABC):
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
         self._is_held = self._is_committing = self._is_asked = False
+        self._steps = 0
+        """How many it has finished. The next may begin before a waiting trainer has looked."""
         self._reverted = False
         """A repair has failed and the old state is back. No load begins until the trainer rests."""
         self._went_on = False
@@ -144,8 +146,8 @@ class SyncThread(ABC):
     def take_step(self) -> None:
         """Has the thread take a step of the group now, and waits for that."""
         with self._changed:
-            self._is_asked = True
-            self._wait(lambda: not (self._is_asked or self._is_committing))
+            self._is_asked, wanted = True, self._steps + self._is_committing + 1
+            self._wait(lambda: self._steps >= wanted)
 
     def await_repair(self) -> None:
         """Before a commit, since nothing may be prepared for a state that has been given up."""
@@ -207,7 +209,7 @@ class SyncThread(ABC):
                         devices.finish(self._devices)
                     with self._changed:
                         self.share, self._reverted = self._share(), False
-                        self._is_committing = False
+                        self._is_committing, self._steps = False, self._steps + 1
                         if self._is_held or self._waiting:
                             self._changed.notify_all()
                         if self._reloading:
