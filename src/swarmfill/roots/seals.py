@@ -112,6 +112,12 @@ class Seals:
                 self._broken.add(part_group)
             return part_group not in self._broken
 
+    def can_check(self, tensor: str) -> bool:
+        """Whether it has a seal of its own, which no `apply` has just made void."""
+        with self._lock:
+            source = self._source if self._roots and self.takes(tensor) else None
+            return bool(source and source.home(tensor)[0] not in self._written)
+
     def wrote(self, tensor: str, hashes: bytes | None = None) -> None:
         """Called inside `apply`, after which the old seal is void. `hashes` save a pass."""
         with self._lock:

@@ -8,6 +8,7 @@ from swarmfill.group import events
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.schemes.streaming import pace
 from tests.torch.schemes import unsent
+from tests.torch.schemes.streaming import wait_for
 
 STEPS, PARTS = 12, 4
 
@@ -174,3 +175,35 @@ def test_a_repair_keeps_the_damaged_parts_steps(configs):
         for _ in range(3 * unsent.ROUND):
             unsent.step(model, 1, worker, 0.0)
         assert replica.synced()["weight"][:, 1].min() > len(commits) - 1
+
+
+@pytest.mark.parametrize("flips_first", [True, False], ids=["before", "after"])
+def test_a_flip_beside_the_merge_of_missed_syncs_costs_no_other_work(configs, flips_first):
+    (other, founder), (model, replica) = (unsent.build("streaming", 4, 1 << 15) for _ in "ab")
+    synced, flipped = replica._synced, []
+    take_missed = synced.take_missed
+
+    def damaging(part, live):
+        wait_for(lambda: not synced.seals._written)
+        with synced.lock:
+            moved = None if flips_first else take_missed(part, live)
+            if not flipped:
+                flipped.append(part)
+                synced.arrays[part][0, 7] += 1e30
+            return take_missed(part, live) if flips_first else moved
+
+    with founder.found(configs[0]) as first, replica.join(configs[1]) as worker:
+        while worker.name not in unsent.step(model, 1, worker, 0.0).contributors:
+            pass
+        commits = [unsent.step(model, 1, worker) for _ in range(3)]
+        while len(synced.missed) < 4:
+            (0 * other.weight.sum()).backward()
+            first.commit(weight=1e-6)
+        synced.take_missed = damaging
+        while not any(each.reloaded for each in commits):
+            commits.append(unsent.step(model, 1, worker))
+        for _ in range(3 * unsent.ROUND):
+            unsent.step(model, 1, worker, 0.0)
+        weights = replica.synced()["weight"]
+    assert weights[:, 0].abs().max() < 0.1
+    assert (weights[:, 1] - len(commits)).abs().max() < 0.5, weights[:, 1, 0].tolist()

@@ -610,8 +610,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 spare = self._reset(part, spare)
             else:
                 live = self._read(part) if part in self._synced.holes else None
-                self._live.add(part, self._synced.take_missed(part, live))
-                self._synced.copied.add(part)
+                if (moved := self._synced.take_missed(part, live)) is not None:
+                    self._live.add(part, moved)
 
     def _read(self, part: int) -> torch.Tensor:
         live = shortage.patiently(lambda: zeros([self._live.lengths[part]], torch.float32))

@@ -202,25 +202,32 @@ class Synced(OuterState):
         parts = [at for at, n in enumerate(self.names) if self.seals.damaged or self.seals.takes(n)]
         return all(map(self.check, parts))
 
-    def take_missed(self, part: int, live: torch.Tensor | None = None) -> torch.Tensor:
+    def take_missed(self, part: int, live: torch.Tensor | None = None) -> torch.Tensor | None:
         """How far the syncs that this worker missed have moved a part. In any `holes`, it is the
-        way from the `live` weights to the group's.
+        way from the `live` weights to the group's. None if the part turns out to be damaged.
 
         A trainer misses more of them meanwhile, so this must take far less time than a sync does.
         PyTorch would widen a whole operand into memory that it has yet to map, so it gets pieces.
         """
         with self.lock:
             self.meet()
-            moved, before = self._on_host(part, torch.float32), self.missed.pop(part)
+            moved, before = self._on_host(part, torch.float32), self.missed[part]
             assert before is not None
             pieces = (torch.split(each, _PIECE_VALUES) for each in (moved, before))
             for new, old in zip(*pieces, strict=True):
                 new.sub_(old)
             self._add_rounding(part, moved, before, 1)
-            for hole in self.holes.pop(part, ()):
+            for hole in self.holes.get(part, ()):
                 assert live is not None
                 moved[hole] = self.weights(part)[hole] - live[hole]
             self._add_rounding(part, moved, self.weights(part), -1)
+            # Once the model has a part unchecked, any flip in that costs the work of all parts.
+            if self.dealer or not (self.trainer and self.seals.can_check(self.names[part])):
+                self.copied.add(part)
+            elif not self._check_weights(part):
+                return None
+            del self.missed[part]
+            self.holes.pop(part, None)
             return moved
 
     def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
