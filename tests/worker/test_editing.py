@@ -13,7 +13,7 @@ from click.testing import CliRunner
 import swarmfill
 from swarmfill import JoinRefused, NotReproducible, SwarmfillError, checkpoint
 from swarmfill.cli import main
-from swarmfill.group.events import Contribute
+from swarmfill.group.events import AuditResult, Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.transfer.fetch import whole
 from swarmfill.worker import edits
@@ -543,3 +543,26 @@ def test_a_lone_worker_keeps_no_plain_value_that_changed_after_its_gradient(prog
         after_the_gradient(worker, 2, lambda: programs[0].state.update(rate=0.75))
         train(worker, 5)
     assert list(map(is_marked, rescue_files(folder))) == [True]
+
+
+def test_a_flip_reaches_no_checkpoint_after_an_update_has_passed_over_it(programs, tmp_path):
+    """Not every step has an audit result, so the repair may come a step later."""
+    path, is_done = tmp_path / "checkpoint", threading.Event()
+
+    def loop(state, worker):
+        if state is programs[0].state:
+            train(worker, 4)
+            return is_done.wait(60)
+        sidecar, receive = worker._engine.sidecar, worker._engine.sidecar.receive
+        sidecar.receive = lambda wait_s: [x for x in receive(wait_s) if type(x) is not AuditResult]
+        after_the_gradient(worker, 3, lambda: flip(state["teacher"]))
+        try:
+            train(worker, 4)
+            with pytest.raises(SwarmfillError, match="Cannot save: the state changed"):
+                worker.save(path)
+        finally:
+            is_done.set()
+
+    for each in in_a_group(programs, loop):
+        each.result()
+    assert not path.exists()

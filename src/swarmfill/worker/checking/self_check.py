@@ -77,6 +77,11 @@ class SelfCheck:
         """Whether the state has changed with no update, since it was last found right."""
         return self._spoiled or bool(self.broken) or self.root != self._seal
 
+    @property
+    def has_sealed_a_change(self) -> bool:
+        """An update has followed such a change, so no comparison with the seal can show it."""
+        return self._spoiled and not self.parts
+
     def matches(self, root: bytes) -> bool:
         """Whether the state has this root, or had it until its plain values changed."""
         return root == self.root or (root in self._earlier and not self.changed)
