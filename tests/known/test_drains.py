@@ -62,3 +62,35 @@ def test_a_drain_does_not_wait_for_a_worker_that_has_been_restarted(configs, tmp
     running.result(PATIENCE_S)
     if took_s > DRAIN_S:
         raise WaitedInVain
+
+
+class Raced(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/waiting-drain-takes-empty-steps.md", strict=False, raises=Raced
+)
+def test_a_drain_that_only_waits_takes_few_steps(configs, tmp_path):
+    workers, rates = {}, []
+
+    def loop(index, worker):
+        workers[index] = worker
+        with contextlib.suppress(swarmfill.SwarmfillError):
+            wait_for(lambda: worker.core.controls.handover)
+            if index == 2:
+                os.kill(sidecar_pid(worker.core), signal.SIGKILL)
+            began, step = time.monotonic(), worker.core.step
+            try:
+                while True:
+                    worker.commit()
+            finally:
+                rates.append((worker.core.step - step) / (time.monotonic() - began))
+
+    kept = [dataclasses.replace(each, handover_folder=tmp_path / "kept") for each in configs[:3]]
+    running = in_background(together, kept, [build() for _ in kept], loop)
+    wait_for(lambda: len(workers) == 3 and len(voters(configs[0])) == 3)
+    hand_over(configs[1], configs[0].listen, "--drain=8")
+    running.result(PATIENCE_S)
+    if max(rates) > 10:
+        raise Raced
