@@ -9,7 +9,7 @@ from swarmfill.group.io import link_meter
 SIZE = 10_000_000
 
 
-def metered(monkeypatch, spells, edges=4, resent_share=0.0):
+def metered(monkeypatch, spells, edges=4, resent_share=0.0, deposits=0):
     """Each spell has its samples, its bytes a second, and how many of the edges are waiting."""
     clock = types.SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(link_meter, "time", clock)
@@ -26,7 +26,8 @@ def metered(monkeypatch, spells, edges=4, resent_share=0.0):
                 each.delivered_bytes += rate // 10 // edges
                 each.resent_bytes += resent_share * rate // 10 // edges
                 each.is_waiting = at < waiting
-            meter.sample(streams.values(), streams.values(), ())
+            busiest = link_meter.witnesses([*streams.values()][:deposits], streams.values())
+            meter.sample(busiest, streams.values(), ())
     return meter
 
 
@@ -52,6 +53,12 @@ def test_a_link_that_is_full_for_a_part_of_each_period_shows_its_rate(monkeypatc
 
 def test_a_cell_with_many_slow_owners_does_not_make_its_other_links_look_slow(monkeypatch):
     assert metered(monkeypatch, [(10, 1_000_000, 8)], edges=13).seconds_for(SIZE)[0] == 0
+
+
+@pytest.mark.parametrize(("waiting", "expected_s"), [(1, 0), (4, 10)])
+def test_nor_does_a_slow_neighbor_that_takes_all_its_deposits(monkeypatch, waiting, expected_s):
+    meter = metered(monkeypatch, [(10, 1_000_000, waiting)], deposits=1)
+    assert meter.seconds_for(SIZE)[0] == pytest.approx(expected_s)
 
 
 def test_bursts_of_acknowledgements_do_not_hide_that_a_link_is_slow(monkeypatch):

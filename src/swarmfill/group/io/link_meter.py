@@ -135,5 +135,10 @@ class LinkMeter:
         return up_s * (up_s >= least_s), down_s * (down_s >= least_s)
 
 
+def witnesses(deposits: list[Outbound], sums: Iterable[Outbound]) -> list[Outbound]:
+    """The edges that show whether the link is full. One alone waits as well for a slow receiver."""
+    return deposits if len(deposits) > 1 else [*deposits, *sums]
+
+
 def _growth(before: Mapping[bytes, int], after: Mapping[bytes, int]) -> int:
     return sum(count - before.get(key, 0) for key, count in after.items())
