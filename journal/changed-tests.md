@@ -470,3 +470,5 @@ These expected failures have left `tests/known/`.
 | `ops/test_every_role` | An observer may now send `Queue`, as `ops/test_roles` requires of every request of a pull. |
 | `test_fixed_roles`, long steps | Its story has gained a fitful member, since only those now bring long steps. A new test has the old story, and requires short ones. |
 | `simulator/test_handover` | Its hosts declare whether they keep a copy, since `Handover.trainers_keep` is gone. The assertions are the same. |
+| `test_deadlines`, a full link | Its backlog lasts 10 s and not 8, with the same limits. With short steps the shorter one no longer needed its rule. |
+| `test_failed_routes`, former sharers | The story is the same. Its mutant also takes out the wariness of strangers, which now ends those waits too. |

@@ -236,8 +236,8 @@ def test_new_streams_carry_what_the_last_had_lost_of_the_sums_ahead(tmp_path, mo
             else:
                 ship(outbound, shard, data, weight, sink)
 
-        def noted(lookahead, plan):
-            series.add((plan := placed(lookahead, plan)).series)
+        def noted(lookahead, plan, thin):
+            series.add((plan := placed(lookahead, plan, thin)).series)
             return plan
 
         def pruned(streams, exchange):
@@ -342,8 +342,8 @@ def test_a_sender_that_misses_a_plan_loses_no_stripe_of_the_next_series(tmp_path
         began.append((exchange.me.name, exchange.plan))
         begin(streams, exchange)
 
-    def once(lookahead, plan):
-        made.append(plan := placed(lookahead, plan))
+    def once(lookahead, plan, thin):
+        made.append(plan := placed(lookahead, plan, thin))
         missed.extend([plan] if plan.ahead and not missed else [])
         return plan
 

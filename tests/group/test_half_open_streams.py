@@ -79,9 +79,9 @@ def test_senders_replace_the_streams_that_a_member_behind_nat_counts_on(tmp_path
         middlebox.reset()
         await group.until(lambda: any(dead.get(n, key) != key for n, key in flowing().items()))
 
-    def without_remedy(lookahead, plan):
+    def without_remedy(lookahead, plan, thin):
         """A member that only trails is no holdout, and so gets none."""
-        return placed(lookahead, replace(plan, renewed=b"", fresh=False))
+        return placed(lookahead, replace(plan, renewed=b"", fresh=False), thin)
 
     monkeypatch.setattr(Lookahead, "placed", without_remedy)
     with Middlebox() as middlebox:

@@ -167,6 +167,14 @@ def test_an_answer_to_an_earlier_session_counts_for_nothing():
     assert not poll(roster) and not member.failure
 
 
+@pytest.mark.parametrize("is_member", [True, False])
+def test_a_founder_that_is_met_just_before_it_publishes_has_the_whole_patience(is_member):
+    roster = start("a")
+    say(roster, "a", wire.Refused, "it has no verified state", (), is_member)
+    poll(roster, now := PATIENCE_S - 0.01)
+    assert (roster.has_met_member, roster.served_at) == (is_member, now * is_member)
+
+
 def test_one_member_under_two_addresses_is_heard_once():
     roster = start(["a", "a/alias"])
     for address in roster.members:

@@ -229,7 +229,7 @@ def behind_a_full_link(gbps, stop_s):
 
 def test_a_full_link_keeps_counting_while_it_lets_a_backlog_be_repaid():
     def story():
-        with behind_a_full_link(1.1, 8.0) as world:
+        with behind_a_full_link(1.1, 10.0) as world:
             world.timeline.run(30)
             assert last_syncs(world, 70) == [{*world.workers}] * 70
             assert world.workers["w0"].lags[-1][1] < 8

@@ -100,8 +100,13 @@ def test_a_member_does_not_ask_those_that_once_joined_beside_it_for_what_it_miss
         world.timeline.run(7)
         assert world.whole() and not view(world).slow_links
 
+    def never_empty(sharers, addresses, *far):
+        """Nor does it notice that they have never answered, which would end the waits too."""
+        sharers.met |= {*addresses}
+        return addresses and take(sharers, addresses, *far)
+
     take = Sharers.replace
-    assert_needs_its_rule(story, Sharers, "replace", lambda *given: given[1] and take(*given))
+    assert_needs_its_rule(story, Sharers, "replace", never_empty)
 
 
 @pytest.mark.parametrize("down_s", [0.9, 2.0, 5.0])
