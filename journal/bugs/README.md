@@ -324,6 +324,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [A join that began in a shortage of descriptors failed, and blamed the credentials](join-fails-in-a-shortage-of-descriptors.md) | Fixed |
 | 3 | [A join was refused while the member that had to vouch for it was only busy](busy-damaged-donor-refuses-joins.md) | Fixed |
 | 3 | [A joiner and an audit waited for each other](joiner-and-audit-wait-for-each-other.md) | Fixed |
+| 3 | [A joiner that met a founder just before it had published its state could be refused](joiner-meets-a-founder-before-it-publishes.md) | Fixed |
 | 3 | [A joiner that was ahead of all its donors ordered one bundle over and over, and crashed](joiner-ahead-of-its-donors-spins.md) | Fixed |
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
@@ -685,6 +686,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [`take-over` under a strict umask locked the worker out](take-over-under-a-strict-umask.md) | Fixed |
 | 4 | [A bucket that was moved during an upload did not restore](bucket-moved-during-an-upload.md) | Fixed |
 | 4 | [A bucket with no bulk delete was never pruned](bucket-without-bulk-delete-is-never-pruned.md) | Fixed |
+| 4 | [A drain that only waits takes dozens of empty steps a second](waiting-drain-takes-empty-steps.md) | Open |
 | 4 | [A former run's late saves were never deleted](former-runs-late-saves-stay.md) | Fixed |
 | 4 | [A handover did not name the trainers that were missing at its end](handover-names-no-missing-trainer.md) | Fixed |
 | 4 | [A handover's check of room misses different `handover_folder`s on one volume](unlike-folders-share-a-volume.md) | Open |
@@ -807,6 +809,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Without a sampler, a thin uplink never drained](thin-uplink-never-drains.md) | Fixed |
 | 1 | [Without a sampler, a worker that is away for a whole drain loses its unsent steps](absent-workers-steps-miss-a-handover.md) | Open |
 | 1 | [Without a sampler, a worker that leaves in order takes its unsent steps with it](leaver-keeps-its-steps.md) | Open |
+| 1 | [Without a sampler, a worker that pulled in a drain could end it too soon](drain-forgets-a-dropout-after-a-pull.md) | Fixed |
 | 1 | [Without a sampler, an evaluation erased a round of used steps](evaluation-drops-unsent-steps.md) | Fixed |
 | 1 | [Without a sampler, the DiLoCos lose the unsent work of a worker that dies or has trained on damaged weights](death-without-a-sampler-loses-work.md) | Closed |
 | 1 | [Without a sampler, the repair of one part dropped the unsent steps of all](repair-drops-all-unsent-work.md) | Fixed |
@@ -814,6 +817,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 1 | [`found` replaced one rank's experts with another's](experts-on-a-narrower-mesh-are-overwritten.md) | Fixed |
+| 1 | [`save` could write a flipped state, even just after it had refused that](plain-diloco-saves-a-flipped-state.md) | Fixed |
 | 1 | [`skip_samples` dealt the spike's data again beside a slow lab, or after joins](skip-misses-the-spike.md) | Fixed |
 | 1 | [`tokens_used` was too high after a change of `parts`](tokens-counted-twice-after-other-parts.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
@@ -972,6 +976,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [With fewer buffer values than parts, one wild worker froze them all](wild-buffer-freezes-a-few-buffers.md) | Fixed |
 | 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
+| 2 | [Without a sampler, a flip just after missed syncs cost all parts their unsent steps](flip-in-a-long-step-drops-all-parts.md) | Fixed |
 | 2 | [Without a sampler, a rare sample was lost with its worker's round](outsized-round-lost-without-a-sampler.md) | Fixed |
 | 2 | [Without a sampler, a repair can still drop sound steps: a whole round's under plain DiLoCo, or a whole part's](slow-repair-drops-the-rounds-work.md) | Open |
 | 2 | [Without a sampler, a sound worker's work was dropped after the syncs had gone without it](old-work-is-dropped.md) | Fixed |
@@ -1046,6 +1051,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 3 | [Sharing a tensor again under another strategy could crash a read](sharing-again-crashes-a-read.md) | Fixed |
 | 3 | [Some shortages of memory within a step still end their worker](some-shortages-in-a-step-end-the-worker.md) | Limit |
 | 3 | [The code has never run on a GPU, and several platforms are untried](never-run-on-a-gpu.md) | Open |
+| 3 | [The only streaming trainer never left `editing` if a joiner began to train meanwhile](streaming-edit-hangs-beside-a-joiner.md) | Fixed |
 | 3 | [Two streams of a GPU shared the dither's table without any ordering](two-streams-share-the-dither.md) | Fixed |
 | 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
