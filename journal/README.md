@@ -290,7 +290,7 @@ longest-serving ones. [The field's usual words](vocabulary.md) translates their 
 - [The timings of release 0.6.0](last-timings.md). Joins are quicker than at 87b1b0e9, but work counts later after membership, and slow members rest after a start. It lists the targets that were not timed again.
 - [After a large joiner's admission](after-the-admission.md). Its work counts about 0.2 s sooner, but that target and the donor's are still missed.
 - [The cost of parts](cost-of-parts.md). A sync runs no Python for the other parts.
-- [What the changes since 81ce9419 cost](cost-since-81ce9419.md). Joins and small sums are about as fast. Training gains beside wandering stops, and loses beside machines that stay starved.
+- [What the changes since 81ce9419 cost](cost-since-81ce9419.md). Joins and small sums are about as fast. Training gains beside wandering stops, and loses just after a start on very unequal links.
 
 ### Tests and source
 

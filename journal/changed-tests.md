@@ -472,3 +472,6 @@ These expected failures have left `tests/known/`.
 | `simulator/test_handover` | Its hosts declare whether they keep a copy, since `Handover.trainers_keep` is gone. The assertions are the same. |
 | `test_deadlines`, a full link | Its backlog lasts 10 s and not 8, with the same limits. With short steps the shorter one no longer needed its rule. |
 | `test_failed_routes`, former sharers | The story is the same. Its mutant also takes out the wariness of strangers, which now ends those waits too. |
+| `outer/test_counted`, dropouts | It went with its class. `simulator/test_drains` and `test_handover` have its cases, for the view. |
+
+A model that wrote none of these read the first three and the last, and found them as strict as before, but for the observer's new message. Nobody else has read the fourth and fifth.

@@ -1,6 +1,6 @@
 # What the changes since 81ce9419 cost
 
-**Training is slower beside machines that stay starved, and probably on unequal links.** It is faster beside bursts that wander, and a crowd's state crosses its link half as often. Joins and small sums take about as long as before.
+**Training is slower just after a start on very unequal links.** [The last series](#after-the-fixes) did not confirm a loss beside machines that stay starved. Training is faster beside bursts that wander, and a crowd's state crosses its link half as often. Joins and small sums take about as long as before.
 [The manual](../docs/benchmarks.md) has the commands and the main figures. This entry has the rest.
 
 ## Method
@@ -89,6 +89,24 @@ Series 2 shows a start that is a fifth slower. Series 3 does not, but it has onl
 
 In three of series 1's six plays, the later commit's longest step took 596, 602 and 902 ms, where the old code's took at most 521. That did not repeat in series 3, which had 514 to 544 against 502 to 630.
 The prepared joins' medians there were 468, 428\* and 488\* ms, against 446, 464\* and 585\*.
+
+## After the fixes
+
+The leader's log then showed the cause on unequal links: [fast links were measured at their slow neighbors' rates](bugs/fast-link-is-measured-by-a-slow-neighbor.md), in both versions, and the new one suffered more for it.
+Eight groups ran at once, on four cores each, with syncs and links scaled to a sixteenth, for 50 s. Long steps were already kept for machines that stop.
+
+| | training lost, % | median | offers that count, % |
+| --- | --- | --- | --- |
+| 81ce9419, 24 runs | 4.0 to 25.0 | 8.7 | 76 to 100 |
+| before | 7.4, 7.6, 8.1, 8.3, 9.2, 18.1 | 8.2 | 94 to 100 |
+| **one edge makes no link full** | 3.3, 4.4, 4.5, 4.6, 5.5, 14.9 | 4.6 | 100 in five, and 94 |
+| instead, a full owner loses its open slots at once | 7.8, 8.9, 10.3, 24.7, 28.2, 29.5 | 17.5 | 94 to 100 |
+| both | 2.9, 4.2, 5.8, 6.2, 14.4, 24.7 | 6.0 | 84 to 100 |
+
+The cores were full for 8 to 63% of the time there. At full size, 82619d71 then ran in turn with 81ce9419, and the host withheld under 4%. [The manual](../docs/benchmarks.md#training-on-unequal-links) has those figures, and those of the starved machines, which had eight cores each.
+On unequal links the new code still carried only 43 to 55 syncs in those 20 s, against 60 to 63, so it repays the start's backlog more slowly.
+
+Beside fixed bursts the old code ranged from 0.67 to 1.02 in six runs, so the three of series 2 prove no loss. Calling a machine starved at a quarter of its time, in place of a third, gave 0.87, 0.77 and 0.93 there, and only 0.71, 0.50 and 0.59 where the bursts wander. It was not kept.
 
 ## Not timed
 

@@ -35,7 +35,7 @@ Sixteen real workers ran on a busy machine, and two at a time were in a burst of
 | ... and the others go round a fitful member | 0.73 to 0.75 |
 | ... and the pace's clock, and [fixed roles](fixed-roles.md) | 0.77 |
 
-The sound trainers spent 96% of their time training, where they had spent 38%. With the bursts fixed on three machines the pace was 0.90. [Alternating runs on a quiet machine](cost-since-81ce9419.md) have the figures to quote.
+[Alternating runs on a quiet machine](../docs/benchmarks.md#training-beside-starved-machines) have the figures to quote. In those the sound trainers spent 81 to 99% of their time training, where they had spent 41 to 65%.
 
 **The cost** is that a machine which keeps stopping is left out later. In the simulator the highest lag beside it rose from 13 steps to 17, which the usual overlap of 32 hides.
 

@@ -188,6 +188,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 4 | [Founders behind one NAT cleared each other's marks](hidden-founders-clear-each-others-marks.md) | Fixed |
 | 4 | [If most trainers hung, the sound ones waited for over 30 s](most-trainers-hang-for-half-a-minute.md) | Fixed |
 | 4 | [In a region of several NATs, a hidden member could pass for open again](hidden-mark-lapses-among-several-nats.md) | Fixed |
+| 4 | [In a region of two, a fast link was measured at its slow neighbor's rate](fast-link-is-measured-by-a-slow-neighbor.md) | Fixed |
 | 4 | [Of two members with one certificate, the earlier one was ended](twin-ends-the-incumbent.md) | Fixed |
 | 4 | [One of several joiners pulled twice, and was admitted a step late](joiner-waits-a-step-for-admission.md) | Fixed |
 | 4 | [One of three members that could not receive the updates pulled again and again](slow-third-member-pulls-in-a-loop.md) | Fixed |
@@ -286,6 +287,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [An edit that no commit had followed died with its trainer, even if it was saved](edit-with-no-step-dies-with-its-trainer.md) | Fixed |
 | 2 | [An outvoted worker's state could not be saved after all the others had died](outvoted-last-copy-cannot-be-saved.md) | Fixed |
+| 2 | [Behind NAT, a misbuilt newcomer that inherits the only vote can train on alone](misbuilt-heir-gets-the-only-vote.md) | Open |
 | 2 | [In about one simulated run in 12,000, flipped bits and other faults defeated the audit](fresh-seeds-fail.md) | Fixed |
 | 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
 | 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Closed |
@@ -795,6 +797,7 @@ A closed one has a proof that it cannot be fixed, or loses nothing, and [the gua
 | 1 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Fixed |
 | 1 | [Two preemptions cut sound batches in half, and a loop that needed full ones lost every worker](two-preemptions-halve-sound-batches.md) | Fixed |
 | 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
+| 1 | [Under plain DiLoCo, a drain ended although a trainer had just returned with unsent work](plain-drain-passes-over-a-returner.md) | Fixed |
 | 1 | [Under several ranks, a replaced Parameter stopped training in silence](replaced-parameter-goes-unnoticed-on-ranks.md) | Fixed |
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
 | 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |

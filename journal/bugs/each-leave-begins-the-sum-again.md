@@ -13,7 +13,8 @@ Subject: Group. Rank 3. Fixed.
 **What failed first.** With a time for each leaver, a sum of over 3 s was ended by each in turn, and one step took 9.2 s and ten plans on busy cores. Now all go with the first.
 
 **Figures,** on four cores: the longest step took 2.1 and 2.3 s, with at most two plans. With replacements it took 4.3 and 4.8 s on cores that were 86 to 99% busy, with at most three.
-The rest is the cold edges of each step's new owners, since a contributor's loss [still voids all open slots](../fixed-roles.md#what-was-not-built). A sum that takes over 3 s can still begin again every 3 s while leaves keep coming.
+The rest is the cold edges of each step's new owners, since a contributor's loss [still voids all open slots](../fixed-roles.md#what-was-not-built). Since the new pacing, the case without replacements has taken 2.7 to 3.3 s on busy cores, with two plans.
+A sum that takes over 3 s can still begin again every 3 s while leaves keep coming.
 
 **Cost.** A leave in the middle of a sum takes up to 3 s longer.
 

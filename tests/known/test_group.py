@@ -49,3 +49,8 @@ def test_a_paused_worker_of_another_lab_comes_back_while_the_only_open_member_ha
 @pytest.mark.xfail(reason="journal/bugs/two-faults-in-a-row-add-up.md", raises=Violation)
 def test_a_leave_just_after_a_silent_death_shares_its_gap():
     play(64001988)
+
+
+@pytest.mark.xfail(reason="journal/bugs/misbuilt-heir-gets-the-only-vote.md", raises=Violation)
+def test_a_misbuilt_newcomer_that_inherits_the_only_vote_does_not_win():
+    play(64011387)

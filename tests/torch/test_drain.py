@@ -38,6 +38,20 @@ def test_so_does_a_trainer_that_has_pulled_past_that_drop(configs, tmp_path, mak
     assert lost
 
 
+@pytest.mark.parametrize("arrived", [(), ("w1",)])
+def test_a_plain_round_has_not_heard_one_that_gets_its_rank_with_its_end(configs, arrived):
+    class Told(DiLoCo):
+        def apply(self, update):
+            super().apply(dataclasses.replace(update, arrived=arrived))
+
+    model = torch.nn.Linear(2, 2)
+    replica = Told(model, torch.optim.SGD(model.parameters(), 0.01), inner_steps=100)
+    with replica.found(configs[0]) as worker:
+        model(torch.ones(2)).sum().backward()
+        worker.commit()
+        assert replica._drain_step(replica._sync_thread)[1] == (not arrived)
+
+
 def hand_over_with_a_pause(configs, tmp_path, make, prepare_second):
     """Each worker moves its own row, and no sync is due before the handover."""
     models = [torch.nn.ParameterDict({"weight": torch.zeros(3, 64)}) for _ in range(3)]

@@ -333,7 +333,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             steps = max(each.taken for each in answers.values())
         self._tally = _Tally(tally.rounds + 1, tally.steps + steps)
         unsent = any(each.pending and not each.claim.offer for each in answers.values())
-        self._is_work_unsent = unsent or bool(update.absent and not self.sampler)
+        unheard = update.absent or update.arrived  # One that returns may bring work.
+        self._is_work_unsent = unsent or bool(unheard and not self.sampler)
         excused = {
             name for name in update.declared if name in answers and not answers[name].spoiled
         }
