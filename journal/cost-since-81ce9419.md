@@ -103,7 +103,7 @@ Eight groups ran at once, on four cores each, with syncs and links scaled to a s
 | instead, a full owner loses its open slots at once | 7.8, 8.9, 10.3, 24.7, 28.2, 29.5 | 17.5 | 94 to 100 |
 | both | 2.9, 4.2, 5.8, 6.2, 14.4, 24.7 | 6.0 | 84 to 100 |
 
-The cores were full for 8 to 63% of the time there. At full size, 82619d71 then ran in turn with 81ce9419, and the host withheld under 4%. [The manual](../docs/benchmarks.md#training-on-unequal-links) has those figures, and those of the starved machines, which had eight cores each.
+The cores were full for 8 to 63% of the time there. The first eight runs of 81ce9419 had the fullest, and its other 16 have a median of 6.5. At full size, 82619d71 then ran in turn with 81ce9419, and the host withheld under 4%. [The manual](../docs/benchmarks.md#training-on-unequal-links) has those figures, and those of the starved machines, which had eight cores each.
 On unequal links the new code still carried only 43 to 55 syncs in those 20 s, against 60 to 63, so it repays the start's backlog more slowly.
 
 Beside fixed bursts the old code ranged from 0.67 to 1.02 in six runs, so the three of series 2 prove no loss. Calling a machine starved at a quarter of its time, in place of a third, gave 0.87, 0.77 and 0.93 there, and only 0.71, 0.50 and 0.59 where the bursts wander. It was not kept.
