@@ -5,6 +5,7 @@ Subject: Training. Rank 1. Open.
 **Found by** a reading of the project's own record, by a model.
 
 **Cause.** The drain [waits for such a worker](drain-drops-a-late-workers-steps.md) for as long as `--drain` allows, and not at all for one that was dropped before it began. The run then ends without steps that still exist in that worker's model.
+So it does if such a worker comes back only after the drain's last step. The command does not name one that was dropped before it looked at the group.
 
 **Remedy, not built.** The worker would have to save how far its model is from the synced weights, and offer that in the next run, once. A handover usually replaces the program, and may change the parts and the model.
 The [record of counted offers](../work-through-a-pull.md) is in the state, and so outlasts the run. The work does not.

@@ -10,4 +10,6 @@ Subject: Training. Rank 1. Fixed.
 
 **Fix.** Such a round is followed by another. That costs the drain one round.
 
+**What is left.** The test's program still lost the steps in 3 of 10 tries. In those the trainer had not come back at all, or only after the last step, which is [the open bug](absent-workers-steps-miss-a-handover.md).
+
 **Test.** `tests/torch/test_drain.py::test_a_plain_round_has_not_heard_one_that_gets_its_rank_with_its_end`
